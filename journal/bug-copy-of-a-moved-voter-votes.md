@@ -10,7 +10,8 @@ was only a message, and the marker on the old host still verified the old copy.
 
 **Fix.** A node now tells its peers which address its own log records for it. If theirs is longer and
 records another, it has missed its own move, and they do not dial it. That holds whether or not a
-leader has refused it. The leader treats it as an old disk: it takes a new id. If the moved voter is
+leader has refused it, unless the node [asked for the move itself](bug-second-move-prevents-election.md).
+The leader treats it as an old disk: it takes a new id. If the moved voter is
 running, the copy also records that it is superseded, and never asks to join again.
 
 **Rejected.** Giving the id back to the old address while the new host is down: the copy is verified,

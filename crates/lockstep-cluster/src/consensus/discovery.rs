@@ -30,6 +30,12 @@ struct DescribeNode {
 pub(crate) struct AddressRecord {
     pub address: String,
     last_log_id: Option<LogId>,
+    /// The move that recorded `address`.
+    #[serde(default)]
+    logged_move_id: Option<u64>,
+    /// The moves that the node has asked for. Its log may lack them.
+    #[serde(default)]
+    requested_move_ids: Vec<u64>,
 }
 
 impl Request for DescribeNode {
@@ -86,15 +92,28 @@ impl Discovery {
     }
 
     pub fn build_address_record(&self) -> Option<AddressRecord> {
-        let address = self.context.views.get_recorded_address(self.context.get_view().node_id)?;
-        Some(AddressRecord { address, last_log_id: self.context.stores.get_last_log_id() })
+        let Context { views, stores, .. } = &*self.context;
+        let member = views.get_recorded_member(views.get_view().node_id)?;
+        Some(AddressRecord {
+            address: member.address,
+            last_log_id: stores.get_last_log_id(),
+            logged_move_id: member.move_id,
+            requested_move_ids: stores.log.read_log(|log| log.header.move_ids.clone()),
+        })
     }
 
-    /// Whether the log of `record` lacks a move of `node_id` that this node's log holds. It is then
-    /// the copy that the move left behind, which the marker on its host still verifies.
+    /// Whether the log of `record` lacks a move of `node_id` that this node's log holds, and that
+    /// another disk asked for. It is then the copy that the move left behind, which the marker on
+    /// its host still verifies.
     pub fn predates_move(&self, node_id: NodeId, record: &AddressRecord) -> bool {
-        let address = self.context.views.get_recorded_address(node_id);
-        address.is_some_and(|address| address != record.address)
+        let Some(member) = self.context.views.get_recorded_member(node_id) else { return false };
+        let is_own_move = match member.move_id {
+            Some(move_id) => record.requested_move_ids.contains(&move_id),
+            // Only `record` holds a move, which was never committed.
+            None => record.logged_move_id.is_some(),
+        };
+        !is_own_move
+            && member.address != record.address
             && record.last_log_id < self.context.stores.get_last_log_id()
     }
 

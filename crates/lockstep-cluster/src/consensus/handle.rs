@@ -373,7 +373,18 @@ impl Consensus {
         self.components.discovery.build_address_record()
     }
 
-    /// Whether the log of `record` lacks a move of `node_id` that this node's log holds.
+    pub(crate) fn get_recorded_member(&self, node_id: NodeId) -> Option<Member> {
+        self.context.views.get_recorded_member(node_id)
+    }
+
+    /// Returns a new id for a change of this node's address, once the id is durable.
+    pub(crate) async fn create_move_id(&self) -> u64 {
+        let move_id = self.context.runtime.random.generate_u64();
+        self.context.stores.log.update_log(|log| log.header.add_move_id(move_id)).await;
+        move_id
+    }
+
+    /// Whether `record` describes a copy that a move of `node_id` in this node's log left behind.
     pub(crate) fn predates_move(&self, node_id: NodeId, record: &AddressRecord) -> bool {
         self.components.discovery.predates_move(node_id, record)
     }

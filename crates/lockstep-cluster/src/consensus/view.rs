@@ -26,6 +26,9 @@ pub struct Member {
     /// replacement inherits it. An id that has applied no later entry was removed, not replaced.
     #[serde(default)]
     pub added_after_index: u64,
+    /// Identifies the member's last change of address. Its disk held the id before it asked for that.
+    #[serde(default)]
+    pub move_id: Option<u64>,
 }
 
 impl Member {
@@ -38,6 +41,7 @@ impl Member {
             founding_peers: may_found.then(|| config.peers.keys().cloned().collect()),
             engine_version: config.max_cluster_version,
             added_after_index: 0,
+            move_id: None,
         }
     }
 }

@@ -52,12 +52,13 @@ impl ViewPublisher {
     /// Whether the log's record of `node_id` has the flags of `member`.
     pub fn is_recorded(&self, node_id: NodeId, member: &Member) -> bool {
         self.recorded_members.lock().get(&node_id).is_some_and(|record| {
-            *record == Member { added_after_index: record.added_after_index, ..member.clone() }
+            let Member { added_after_index, move_id, .. } = *record;
+            *record == Member { added_after_index, move_id, ..member.clone() }
         })
     }
 
-    pub fn get_recorded_address(&self, node_id: NodeId) -> Option<String> {
-        self.recorded_members.lock().get(&node_id).map(|member| member.address.clone())
+    pub fn get_recorded_member(&self, node_id: NodeId) -> Option<Member> {
+        self.recorded_members.lock().get(&node_id).cloned()
     }
 
     pub fn get_leaderless_duration(&self) -> Duration {

@@ -61,7 +61,7 @@ impl Admissions {
     /// Asks for admission whenever this node's record is missing or outdated, or no leader
     /// contacts it. Never returns.
     pub async fn run_admission_requests(&self) {
-        let member = Member::from_config(&self.node.config);
+        let mut member = Member::from_config(&self.node.config);
         loop {
             let view = self.node.consensus.get_view();
             self.node.consensus.record_admission().await;
@@ -83,17 +83,21 @@ impl Admissions {
                 let blocker = is_waiting.then(|| find_role_blocker(&view, view.node_id));
                 self.node.consensus.set_membership_blocker(blocker.flatten());
             } else if self.node.endpoint.get_cluster_id().is_some() {
-                self.request_admission(view.node_id, member.clone()).await;
+                self.request_admission(view.node_id, &mut member).await;
             }
             sleep(self.node.config.maintenance_interval).await;
         }
     }
 
-    async fn request_admission(&self, node_id: NodeId, member: Member) {
+    async fn request_admission(&self, node_id: NodeId, member: &mut Member) {
         let Some(address) = self.node.consensus.find_leader_address().await else { return };
+        let record = self.node.consensus.get_recorded_member(node_id);
+        if member.move_id.is_none() && record.is_none_or(|r| r.address != member.address) {
+            member.move_id = Some(self.node.consensus.create_move_id().await);
+        }
         let request = RequestAdmission {
             node_id,
-            member,
+            member: member.clone(),
             was_admitted: self.node.consensus.is_admitted(),
             applied_index: Some(self.node.consensus.get_applied().index),
             address_record: self.node.consensus.build_address_record(),
@@ -173,7 +177,10 @@ impl Admissions {
             previous_ids.into_iter().filter(|id| !view.is_voter(*id)).collect();
         tracing::info!(name, address, node_id, "recording a member");
         let added_after_index = added_after_index.unwrap_or(confirmed_index);
-        let member = Member { added_after_index, ..member };
+        let move_id = self.node.consensus.get_recorded_member(node_id).and_then(|record| {
+            member.move_id.filter(|_| record.address != *address).or(record.move_id)
+        });
+        let member = Member { added_after_index, move_id, ..member };
         self.node
             .consensus
             .change_membership(term, MembershipChange::SetMember(node_id, member))

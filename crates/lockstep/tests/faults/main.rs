@@ -26,6 +26,7 @@ mod retention;
 mod safe_to_stop;
 mod self_repair;
 mod undo;
+mod undo_failed_tasks;
 mod undo_outcomes;
 
 use lockstep_verify::ClusterOptions;

@@ -1,6 +1,9 @@
 //! Timestamps of a bare majority that has restarted, and so has no sample of the other clocks.
 
+use std::time::Duration;
+
 use lockstep_runtime::Clock;
+use lockstep_tasks::{ApiKey, ApiKeyChange};
 
 use super::{run_cluster, run_scenario};
 use crate::simulation::Simulation;
@@ -61,5 +64,42 @@ fn expiry_ignores_one_slow_clock_among_three_running_voters_of_five() {
         for index in 0..3 {
             assert!(simulation.get_node(index).get_cluster_time().abs_diff(expected) < 1_000_000);
         }
+    });
+}
+
+/// The election succeeds over links whose round trip is too long for a clock sample.
+#[test]
+fn key_change_waits_until_a_leader_with_a_fast_clock_has_sampled_a_majority() {
+    run_cluster(3, |simulation, _, _| {
+        (0..3).for_each(|index| simulation.kill_process(index));
+        simulation.checker.lock().has_wall_clock_errors = true;
+        for host in &mut simulation.hosts {
+            host.config.write_timeout = Duration::from_secs(30);
+            let raft = &mut host.config.raft;
+            raft.heartbeat_interval = Duration::from_millis(1500);
+            raft.leader_lease = Duration::from_secs(4);
+            raft.election_timeout = Duration::from_secs(8);
+        }
+        let links = (0..3).flat_map(|source| (1..3).map(move |step| (source, (source + step) % 3)));
+        simulation.router.lock().link_delays =
+            links.map(|link| (link, Duration::from_millis(550))).collect();
+        simulation.start_hosts(&[0, 1, 2]);
+        simulation.wait_until(|simulation| simulation.find_leader().is_some());
+        let leader = simulation.find_leader().expect("the wait has found a leader");
+        simulation.hosts[leader].clock.set_error(0.0, DAY_MICROS);
+        let change = ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
+        simulation.hosts[leader]
+            .spawn_operation(|node| async move { node.update_api_key(change, None).await });
+        simulation.run_for_millis(10_000);
+        simulation.router.lock().link_delays.clear();
+
+        let get_creation_time = |simulation: &Simulation| {
+            let node = simulation.get_node(leader);
+            node.read_state(|state| state.get_api_key("key").map(|key| key.created_at))
+        };
+        simulation.wait_until(|simulation| get_creation_time(simulation).is_some());
+        let created_at = get_creation_time(simulation).expect("the wait has found the key");
+        let expected = simulation.hosts[(leader + 1) % 3].clock.get_wall_time_micros();
+        assert!(created_at.abs_diff(expected) < 2_000_000, "{created_at}, expected {expected}");
     });
 }

@@ -30,7 +30,7 @@ impl Simulation {
 
     /// Starts a new host with the name of the host `original` and the disk `image`.
     fn start_namesake(&mut self, original: usize, join_index: usize, image: DiskImage) -> usize {
-        let (index, name) = (self.hosts.len(), format_host_name(original));
+        let (index, name) = (self.hosts.len(), self.hosts[original].config.name.clone());
         self.add_joining_host();
         let config = &mut self.hosts[index].config;
         (config.name, config.peers) = (name.clone(), [(name, format_host_name(index))].into());
@@ -48,6 +48,22 @@ impl Simulation {
         let moved = self.start_namesake(index, others[0], self.save_image(index));
         self.wait_for_voters(&[others[0], others[1], moved]);
         self.run_for_millis(1000);
+        moved
+    }
+
+    /// Moves the disk of `index` to a new host, which crashes once `leader` has logged the move.
+    /// Returns that host, whose log lacks the move.
+    fn interrupt_move(&mut self, index: usize, leader: usize) -> usize {
+        let node_id = self.get_node_id(index);
+        self.kill_process(index);
+        self.time_recovery();
+        let moved = self.start_namesake(index, leader, self.save_image(index));
+        self.wait_until(|simulation| {
+            let view = simulation.get_node(leader).consensus().get_view();
+            view.members[&node_id].address == format_host_name(moved)
+        });
+        self.kill_process(moved);
+        self.time_recovery();
         moved
     }
 
@@ -141,6 +157,62 @@ fn copy_that_a_move_left_behind_completes_no_quorum() {
         simulation.assert_no_leader(LONG_WAIT);
         simulation.start_hosts(&[leader, moved]);
         simulation.wait_for_voters(&[leader, lagging, moved]);
+    });
+}
+
+/// Stops `leader`, and starts the disk of `moved` on the host `original`, whose marker verifies it.
+fn assert_returned_disk_votes(
+    simulation: &mut Simulation,
+    leader: usize,
+    moved: usize,
+    original: usize,
+) {
+    simulation.kill_process(leader);
+    simulation.replace_disk(original, simulation.save_image(moved));
+    simulation.start_hosts(&[original]);
+    assert!(simulation.time_recovery() < LONG_WAIT);
+}
+
+#[test]
+fn voter_whose_log_lacks_its_own_move_votes_at_a_third_address() {
+    run_cluster(3, |simulation, leader, followers| {
+        let moved = simulation.move_voter(followers[1], [leader, followers[0]]);
+        let moved = simulation.interrupt_move(moved, leader);
+        assert_returned_disk_votes(simulation, leader, moved, followers[1]);
+    });
+}
+
+#[test]
+fn voter_whose_log_lacks_its_own_move_votes_at_its_first_address() {
+    run_cluster(3, |simulation, leader, followers| {
+        let moved = simulation.interrupt_move(followers[1], leader);
+        assert_returned_disk_votes(simulation, leader, moved, followers[1]);
+    });
+}
+
+#[test]
+fn voter_whose_log_lacks_its_own_move_keeps_its_id_under_a_leader() {
+    run_cluster(3, |simulation, leader, followers| {
+        let expected_id = simulation.get_node_id(followers[1]);
+        let moved = simulation.interrupt_move(followers[1], leader);
+        let moved = simulation.start_namesake(moved, leader, simulation.save_image(moved));
+        simulation.run_for_millis(3000);
+        simulation.wait_for_voters(&[leader, followers[0], moved]);
+        assert_eq!(simulation.get_node_id(moved), expected_id);
+    });
+}
+
+#[test]
+fn copy_that_asks_for_its_own_move_does_not_pass_for_the_moved_voter() {
+    run_cluster(3, |simulation, leader, followers| {
+        let (lagging, old) = (followers[0], followers[1]);
+        let previous_id = simulation.get_node_id(old);
+        let moved = simulation.move_voter(old, [leader, lagging]);
+        simulation.kill_process(moved);
+        let copy = simulation.start_namesake(old, leader, simulation.save_image(old));
+        simulation.run_for_millis(3000);
+        simulation.wait_for_voters(&[leader, lagging, copy]);
+        assert_ne!(simulation.get_node_id(copy), previous_id);
     });
 }
 

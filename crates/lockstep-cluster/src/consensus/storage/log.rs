@@ -21,6 +21,8 @@ const HEADER_KEY: &[u8] = &[0xfe];
 const MAX_DELETIONS_PER_COMMIT: u64 = 1024;
 /// The number of terms for which a leader can tell whether a purged entry is in its history.
 const MAX_PURGED_TERM_COUNT: usize = 32;
+/// The number of restarts at an unrecorded address through which a lagging node keeps its id.
+const MAX_MOVE_ID_COUNT: usize = 256;
 
 /// Stored with the log and the vote, so that a node which loses either also loses its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +48,19 @@ pub struct LogHeader {
     /// Whether another running node has taken over this node's membership. It then never rejoins.
     #[serde(default)]
     pub is_superseded: bool,
+    /// The ids of the address changes that this node has most recently asked for, oldest first.
+    #[serde(default)]
+    pub move_ids: Vec<u64>,
 }
 
 impl LogHeader {
     pub fn get_term(&self) -> u64 {
         self.vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn add_move_id(&mut self, move_id: u64) {
+        self.move_ids.push(move_id);
+        self.move_ids.drain(..self.move_ids.len().saturating_sub(MAX_MOVE_ID_COUNT));
     }
 }
 

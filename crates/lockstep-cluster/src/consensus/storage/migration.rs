@@ -92,6 +92,7 @@ fn convert_membership(membership: MembershipV1) -> Result<Membership, StoreError
                 founding_peers,
                 engine_version,
                 added_after_index: 0,
+                move_id: None,
             },
         )
     });
