@@ -25,6 +25,7 @@ that case from a task that has crashed those replicas, which is what the command
 **Tests.** The scenarios `task_that_fresh_searches_show_cannot_be_failed` and
 `peers_do_not_confirm_a_fenced_task`. The test `task_that_an_operator_failed_after_the_backup_stays_out`
 relied on the bug, and now fails a task whose retry is delayed.
+`task_that_an_operator_failed_after_one_replica_applied_it_stays_out` covers an applied, unconfirmed task.
 
 **Cost.** Not measured. `fail-task` waits up to 2 s for a silent member. After a refusal, a replica that
 had not confirmed the task gives no fresh answer with it until it finishes.

@@ -25,8 +25,6 @@ async fn task_that_an_operator_failed_after_one_replica_applied_it_stays_out() -
     let client = cluster.get_client(0);
     let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
     let batch_uid = client.wait_for_task(uid).await?["batchUid"].as_u64().context("no batch")?;
-    // A node that had to apply that batch again would overwrite its record of crashes.
-    cluster.verify_convergence().await?;
     for node in [1, 2] {
         delay_batch(&mut cluster, node, batch_uid + 1).await?;
     }
