@@ -17,6 +17,7 @@ behind the log, timestamps follow it until another voter answers, and are then r
 `one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority` is expected to fail.
 
 **Tests.** `two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp` and
-`clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`.
+`clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`. For API keys:
+`key_change_waits_until_a_leader_with_a_fast_clock_has_sampled_a_majority`.
 
 **Cost.** That limit. There is no cost in speed.

@@ -17,6 +17,7 @@ use crate::backup_history::wait_for_records;
 use crate::catalog::*;
 use crate::create_options;
 use crate::undo::*;
+use crate::undo_failed_tasks::delay_batch;
 
 const SETTINGS_PATH: &str = "/indexes/catalog/settings";
 
@@ -182,14 +183,7 @@ async fn task_that_an_operator_failed_after_the_backup_stays_out() -> Result<()>
     let client = cluster.get_client(0);
     let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..3)).await?;
     let batch_uid = client.wait_for_task(uid).await?["batchUid"].as_u64().context("no batch")?;
-    // The record of 20 crashes in the next batch, whose retry then waits for 10 minutes.
-    let mut body = [0; 32];
-    body[..5].copy_from_slice(&[1, 1, u8::try_from(batch_uid + 1)?, 0, 20]);
-    cluster.kill_node(0);
-    let path = cluster.get_data_directory(0).join("tasks/attempts");
-    std::fs::write(path, [*blake3::hash(&body).as_bytes(), body].concat())?;
-    cluster.start_node(0)?;
-    cluster.wait_until_fresh(&[0]).await?;
+    delay_batch(&mut cluster, 0, batch_uid + 1).await?;
     pin_tasks(&client).await?;
     let uid = client.submit_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
     take_backup(&cluster, 0).await?;
