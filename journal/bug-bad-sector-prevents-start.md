@@ -11,7 +11,8 @@ node did not rewrite an unreadable store either.
 **Fix.** The journal loads each slot by itself. An unreadable slot is not reused, and is read again
 every 10 s. After an I/O error, a store looks for an unreadable page beside readable ones. A running
 node then rewrites the file from memory. A starting node quarantines it once the same page has
-failed for 20 s. An unreadable `FORMAT_VERSION` counts as damaged.
+failed for 20 s, and [only while its peers have a leader](bug-read-error-discards-all-logs.md).
+An unreadable `FORMAT_VERSION` counts as damaged.
 
 **Rejected.** Treating a read error as corruption at once. A short error on all nodes would then
 discard every log, or every copy of a journal record.

@@ -14,7 +14,7 @@ use crate::ClusterConfig;
 use crate::background_tasks::BackgroundTasks;
 use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
-use crate::consensus::{ClusterView, Consensus, StartError};
+use crate::consensus::{ClusterView, Consensus, StartError, open_consensus};
 use crate::leader_call::LeaderCalls;
 use crate::membership::Membership;
 use crate::node_context::NodeContext;
@@ -51,8 +51,7 @@ impl Node {
             .await?;
             let has_other_data = payloads.get_usage().payload_count > 0
                 || engine.get_committed_checkpoint().is_some();
-            let consensus =
-                Consensus::open(config.clone(), runtime.clone(), endpoint.clone(), has_other_data);
+            let consensus = open_consensus(&config, &runtime, &endpoint, has_other_data);
             Ok::<_, StartError>((payloads, consensus.await?))
         };
         let (payloads, consensus) = open_stores.await.inspect_err(|_| endpoint.close())?;

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 pub use local::journal::decode_journal;
-use lockstep_runtime::{Endpoint, Runtime};
+use lockstep_runtime::{Endpoint, Runtime, is_transient_error};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ use tokio::sync::watch;
 pub use upload::{Upload, UploadDescriptor};
 
 const CONCURRENT_DELETIONS: usize = 8;
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct PayloadConfig {
@@ -164,14 +165,22 @@ impl Members {
 
 impl PayloadStore {
     /// Opens or creates `directory` and the journal `<directory>.journal`, and registers the peer
-    /// services on `endpoint`.
+    /// services on `endpoint`. Waits while the disk is full or fails.
     pub async fn open(
         runtime: Runtime,
         endpoint: Endpoint,
         directory: PathBuf,
         config: PayloadConfig,
     ) -> Result<Self, PayloadError> {
-        let files = local::PayloadFiles::open(runtime.clone(), directory, &config).await?;
+        let files = loop {
+            match local::PayloadFiles::open(runtime.clone(), directory.clone(), &config).await {
+                Err(error) if is_transient_error(&error) => {
+                    tracing::error!(%error, "cannot open the payload store; retrying");
+                    tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
         let state = StoreState {
             runtime,
             endpoint,

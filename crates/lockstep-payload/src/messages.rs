@@ -28,6 +28,8 @@ pub(crate) struct AnnounceUpload {
     pub chunk_bytes: u32,
     /// 0 if unknown.
     pub expected_bytes: u64,
+    #[serde(default)]
+    pub may_use_reserve: bool,
 }
 
 /// Asks the origin which node to read a run of chunks from. The response is `None` if the client has

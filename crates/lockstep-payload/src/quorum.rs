@@ -22,7 +22,7 @@ const NON_VOTER_FAN_OUT: usize = 6;
 impl PayloadStore {
     /// Stores `upload` as `id` on every member, and returns once a majority of each of
     /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`. `may_use_reserve` is
-    /// for deletions, which free space: it lets a small one be stored on a nearly full disk.
+    /// for deletions, which free space: it lets one be stored on a nearly full disk.
     pub async fn store_on_majority(
         &self,
         id: PayloadId,

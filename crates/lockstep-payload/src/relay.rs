@@ -96,7 +96,7 @@ pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) ->
         let writer = StagedWriter::new(
             store.state.files.clone(),
             announcement.expected_bytes,
-            store.state.files.get_write_reserve(),
+            store.state.files.get_upload_reserve(announcement.may_use_reserve),
         );
         let upload = StagedUpload::new(&writer, None);
         let members = store.get_members();

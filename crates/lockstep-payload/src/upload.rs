@@ -52,10 +52,12 @@ pub struct Upload {
 impl PayloadStore {
     /// Consumes `body` in bounded memory, and returns at its end, while members may still be
     /// copying it. An error of the stream is returned unchanged. `expected_bytes` is a hint, or 0.
+    /// `may_use_reserve` is for deletions, as in [`Self::store_on_majority`].
     pub async fn stage_upload(
         &self,
         body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
         expected_bytes: u64,
+        may_use_reserve: bool,
     ) -> Result<Upload, ApiError> {
         let config = &self.state.config;
         let mut body = pin!(body.fuse());
@@ -78,11 +80,12 @@ impl PayloadStore {
             origin_address,
             chunk_bytes: config.chunk_bytes as u32,
             expected_bytes,
+            may_use_reserve,
         };
         let mut writer = StagedWriter::new(
             self.state.files.clone(),
             expected_bytes,
-            self.state.files.get_write_reserve(),
+            self.state.files.get_upload_reserve(may_use_reserve),
         );
         let tracker = watch::Sender::new(Tracker::default());
         let upload = StagedUpload::new(&writer, Some(tracker));

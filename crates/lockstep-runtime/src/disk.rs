@@ -21,6 +21,25 @@ use lockstep_types::SharedBytes;
 pub const PAGE_BYTES: usize = 4 << 10;
 const REWRITE_BLOCK_BYTES: usize = 1 << 20;
 
+/// Whether `error` may end by itself, like a full disk or a failing device, and unlike a wrong path
+/// or permission.
+pub fn is_transient_error(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    !matches!(
+        error.kind(),
+        NotFound
+            | PermissionDenied
+            | AlreadyExists
+            | NotADirectory
+            | IsADirectory
+            | InvalidFilename
+            | ReadOnlyFilesystem
+            | InvalidInput
+            | InvalidData
+            | Unsupported
+    )
+}
+
 /// How [`Disk::open_file`] treats an existing or a missing file. No mode truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {

@@ -183,6 +183,16 @@ impl Endpoint {
         self.registry.services.write().insert(R::SERVICE, (service, R::REQUIRES_CLUSTER_ID));
     }
 
+    /// Passes each request of `R` to `observer` and refuses it as unknown, until
+    /// [`Self::register_service`] replaces this.
+    pub fn register_observer<R: Request>(&self, observer: impl Fn(R) + Send + Sync + 'static) {
+        let service: Service = Arc::new(move |body| {
+            observer(decode_tagged(body).map_err(refuse_malformed)?);
+            Err(Refusal::UnknownService(R::SERVICE.to_owned()))
+        });
+        self.registry.services.write().insert(R::SERVICE, (service, R::REQUIRES_CLUSTER_ID));
+    }
+
     /// Calls the service of `R` at `address`, which may be this node's own address.
     pub async fn call<R: Request>(
         &self,

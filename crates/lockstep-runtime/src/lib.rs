@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub use disk::{
     Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode, PAGE_BYTES, WriteWatcher,
+    is_transient_error,
 };
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;

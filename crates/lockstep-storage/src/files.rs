@@ -16,6 +16,7 @@ use crate::content::{ReadMode, populate_page_tables};
 use crate::modifications::Modifications;
 use crate::names::{FILE_EXTENSION, parse_stored_name};
 use crate::spare::{MIN_SPARE_BYTES, SpareFiles};
+use crate::writer::FileWriter;
 use crate::{StorageLimits, create_corruption_error};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
@@ -160,13 +161,28 @@ impl FileStore {
         Self { read_mode: ReadMode::Uncached, ..self.clone() }
     }
 
-    /// Creates the directory again if it was deleted, which is corruption, and renews its watch.
+    /// Renews the directory's watch. A deleted directory is written again from the maps of its
+    /// files, and is reported as corruption, so that the caller maps the new files.
     pub fn restore_directory(&self) -> io::Result<()> {
         if self.disk().restore_directory(self.directory())? {
             *self.directory.spares.lock() = SpareFiles::default();
+            let files = Vec::from_iter(self.directory.files.lock().values().flatten().cloned());
+            for file in files {
+                if let Err(error) = self.rewrite_from_map(&file) {
+                    tracing::warn!(%error, hash = %file.id.hash, "cannot restore an index file");
+                }
+            }
             return Err(create_corruption_error("the index directory was deleted"));
         }
         self.modifications().renew_watch(self.directory())
+    }
+
+    /// A damaged map has another hash, so its copy replaces nothing.
+    fn rewrite_from_map(&self, file: &StoredFile) -> io::Result<()> {
+        file.is_damaged.store(true, Relaxed);
+        let mut writer = FileWriter::create(self, file.id.size_bytes)?;
+        writer.append_bytes((*file.map).as_ref())?;
+        writer.finish().map(drop)
     }
 
     pub fn disk(&self) -> &dyn Disk {

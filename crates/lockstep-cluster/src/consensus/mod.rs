@@ -13,6 +13,7 @@ mod handle;
 mod leadership;
 mod monitor;
 pub mod quorum;
+mod startup;
 mod storage;
 mod supervisor;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub(crate) use discovery::AddressRecord;
 pub use handle::{Applied, Consensus, ConsensusError};
 pub(crate) use leadership::MembershipChange;
 pub use monitor::QuorumStatus;
+pub(crate) use startup::open_consensus;
 pub use storage::{
     FORK_DIRECTORY_PREFIX, StartError, StoreError, complete_founding, decode_task_state,
     found_cluster, load_task_state,

@@ -71,8 +71,13 @@ impl RetentionPlanner {
                 *self.disk_space.lock() = Some(space);
             }
             let first_task_uid = count_tasks(self.state.get_progress().checkpoint);
+            let applied_task_count = count_tasks(self.state.get_position());
             self.context.consensus.read_state(|state| {
+                // A replica that catches up takes checkpoints as it goes, so no single one writes
+                // its backlog of finished tasks.
+                let backlog_uids = applied_task_count..count_tasks(state.last_finished_position());
                 let tasks = state.get_replay_tasks_from(first_task_uid);
+                let tasks = tasks.filter(|task| !backlog_uids.contains(&task.uid));
                 let sizes_bytes = tasks.filter_map(|task| Some(task.payload?.size_bytes));
                 self.context.payloads.set_uncheckpointed_payloads(sizes_bytes);
             });

@@ -11,7 +11,7 @@ use lockstep_payload::UploadDescriptor;
 use lockstep_runtime::Lane;
 use lockstep_tasks::{
     IdempotencyKey, MAX_TASK_RECORD_BYTES, RegisterTask, RequestId, TaskOperation, TaskSummary,
-    migration,
+    TaskType, migration,
 };
 use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, TaskUid};
 use parking_lot::Mutex;
@@ -322,7 +322,12 @@ impl Writer {
             let stage = async {
                 let Some(body) = body else { return Ok(None) };
                 let body = monitor.observe_body(body);
-                self.node.payloads.stage_upload(body, request.client.declared_bytes).await.map(Some)
+                let is_deletion = request.operation.task_type() == TaskType::DocumentDeletion;
+                self.node
+                    .payloads
+                    .stage_upload(body, request.client.declared_bytes, is_deletion)
+                    .await
+                    .map(Some)
             };
             let (mut last_byte_at, mut reservation) = (None, None);
             let reserve = async {

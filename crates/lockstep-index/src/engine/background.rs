@@ -35,7 +35,11 @@ impl BackgroundThreads {
             // Without searches, the events of this process's own writes would overflow their queue.
             components.files.check_unmodified().ok();
             let result = catch_failures(|| {
-                components.files.restore_directory()?;
+                components.files.restore_directory().inspect_err(|_| {
+                    if let Err(error) = components.checkpointer.repair_checkpoint_file() {
+                        tracing::warn!(%error, "cannot restore the checkpoint file");
+                    }
+                })?;
                 components.checkpointer.refresh_checkpoint()?;
                 maintenance::map_packed_sections(&components.publisher)
             });

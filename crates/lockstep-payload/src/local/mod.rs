@@ -194,7 +194,20 @@ impl PayloadFiles {
     /// Returns what a new payload must leave free.
     pub fn get_write_reserve(&self) -> Reserve {
         let checkpoint_bytes = self.checkpoint_bytes.load(Relaxed);
-        Reserve { base_bytes: self.reserve_bytes, checkpoint_bytes, admits_small_writes: true }
+        Reserve {
+            base_bytes: self.reserve_bytes,
+            checkpoint_bytes,
+            admits_small_writes: true,
+            admits_large_writes: false,
+        }
+    }
+
+    /// Returns what a staged upload must leave free.
+    pub fn get_upload_reserve(&self, may_use_reserve: bool) -> Reserve {
+        match may_use_reserve {
+            true => Reserve::for_deletion(self.reserve_bytes),
+            false => self.get_write_reserve(),
+        }
     }
 
     pub fn mark_reusable(&self, id: PayloadId) {

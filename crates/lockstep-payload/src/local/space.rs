@@ -29,6 +29,8 @@ pub(crate) struct Reserve {
     pub checkpoint_bytes: u64,
     /// Whether a small write may use most of `base_bytes`.
     pub admits_small_writes: bool,
+    /// Whether a write of any size may.
+    pub admits_large_writes: bool,
 }
 
 impl Reserve {
@@ -39,7 +41,12 @@ impl Reserve {
 
     /// Applying a repaired payload is what lets the retention floor advance.
     pub fn for_repair(base_bytes: u64) -> Self {
-        Self { base_bytes: base_bytes / 2, checkpoint_bytes: 0, admits_small_writes: true }
+        Self { base_bytes: base_bytes / 2, admits_small_writes: true, ..Self::default() }
+    }
+
+    /// A large deletion frees space, and leaves only what the log needs to register it.
+    pub fn for_deletion(base_bytes: u64) -> Self {
+        Self { base_bytes, admits_large_writes: true, ..Self::default() }
     }
 }
 
@@ -51,11 +58,17 @@ pub(crate) fn check_space(
     reserve: Reserve,
 ) -> io::Result<()> {
     let space = disk.get_space(path)?;
-    let is_privileged = reserve.admits_small_writes && size_bytes <= MAX_PRIVILEGED_BYTES;
+    let is_privileged = reserve.admits_large_writes
+        || (reserve.admits_small_writes && size_bytes <= MAX_PRIVILEGED_BYTES);
     let divisor = if is_privileged { PRIVILEGED_RESERVE_DIVISOR } else { 1 };
     let scale_reserve = |max: u64, total: u64| max.min(total / MAX_RESERVE_DIVISOR) / divisor;
-    let reserve_bytes =
+    let mut reserve_bytes =
         scale_reserve(reserve.base_bytes, space.total_bytes) + reserve.checkpoint_bytes;
+    if is_privileged {
+        // The estimate grows with a backlog, and must not refuse a write that leaves the whole reserve.
+        let base_bytes = reserve.base_bytes.min(space.total_bytes / MAX_RESERVE_DIVISOR);
+        reserve_bytes = reserve_bytes.min(base_bytes);
+    }
     let lacks_inodes = space.inodes.filter(|_| reserve.base_bytes > 0).is_some_and(|inodes| {
         inodes.available_count < scale_reserve(MAX_RESERVED_INODE_COUNT, inodes.total_count)
     });

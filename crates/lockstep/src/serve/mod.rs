@@ -9,13 +9,16 @@ mod system_limits;
 mod tunables;
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lockstep_cluster::Node;
 use lockstep_http::{Api, Executor, Server};
-use lockstep_index::Engine;
+use lockstep_index::{Engine, EngineOptions};
+use lockstep_runtime::is_transient_error;
+use lockstep_types::EngineError;
 use tokio::signal::unix::SignalKind;
 
 pub use config::NodeConfig;
@@ -28,6 +31,20 @@ use crate::signal::{listen_for_hangup, listen_for_termination};
 const CLUSTER_WORKER_COUNT: usize = 2;
 /// Enough for a load balancer that checks health every second or two.
 const DEFAULT_SHUTDOWN_DELAY_MS: u64 = 3000;
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Waits while the disk is full or fails.
+async fn open_engine(directory: &Path, options: EngineOptions) -> Result<Arc<Engine>> {
+    loop {
+        match Engine::open(directory, options.clone()) {
+            Err(EngineError::Io(error)) if is_transient_error(&error) => {
+                tracing::error!(%error, "cannot open the index directory; retrying");
+                tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+            }
+            result => return Ok(Arc::new(result?)),
+        }
+    }
+}
 
 pub fn run_node(options: ServeOptions) -> Result<()> {
     options.log.install_logger();
@@ -55,7 +72,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         disk_trust::prepare_runtime_directory(cluster.runtime_directory, &cluster.data_directory)?;
 
     system_limits::restrict_subdirectories(&cluster.data_directory);
-    let termination = listen_for_termination()?;
+    let mut termination = Box::pin(listen_for_termination()?);
     let server = Server::bind(http_address, &http)
         .with_context(|| format!("cannot serve --http-addr {http_address}"))?;
     let tls_acceptor = server.tls_acceptor().cloned();
@@ -67,21 +84,32 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let peer_listener = TcpListener::bind(peer_address)
         .with_context(|| format!("cannot bind --peer-addr {peer_address}"))?;
 
-    let engine =
-        Arc::new(Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?);
     let cluster_runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("cluster")
         .worker_threads(CLUSTER_WORKER_COUNT)
         .on_thread_start(lockstep_runtime::system::shorten_time_slice)
         .enable_all()
         .build()?;
-    let node = cluster_runtime.block_on(async {
+    let start = async {
+        let engine =
+            open_engine(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine).await?;
         let runtime = lockstep_runtime::system::create_runtime(
             peer_listener,
             Some(cluster_secret.watch_secrets()?),
         )?;
-        anyhow::Ok(Node::start(cluster, runtime, engine.clone()).await?)
+        anyhow::Ok((Node::start(cluster, runtime, engine.clone()).await?, engine))
+    };
+    // The start waits for as long as the disk fails.
+    let started = cluster_runtime.block_on(async {
+        tokio::select! {
+            started = start => started.map(Some),
+            _ = &mut termination => Ok(None),
+        }
     })?;
+    let Some((node, engine)) = started else {
+        cluster_runtime.shutdown_background();
+        return Ok(());
+    };
     let forked_node = node.clone();
     cluster_runtime.spawn(async move {
         forked_node.consensus().wait_for_fork().await;

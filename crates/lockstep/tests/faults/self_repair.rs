@@ -74,3 +74,22 @@ async fn running_node_restores_deleted_directories() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn index_directory_that_no_peer_can_replace_is_written_again() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(1)).await?;
+    wait_for_checkpoints(&cluster, add_parts(&cluster, "parts", 0, 20_000).await?).await?;
+    let directory = cluster.get_data_directory(0).join("indexes");
+    fs::rename(&directory, directory.with_extension("deleted"))?;
+    wait_until("the checkpoint is written again", async || {
+        ensure!(directory.join("checkpoint").exists(), "it is missing");
+        Ok(())
+    })
+    .await?;
+    cluster.wait_until_fresh(&[0]).await?;
+    wait_for_checkpoints(&cluster, add_parts(&cluster, "parts", 20_000, 100).await?).await?;
+    cluster.kill_node(0);
+    cluster.start_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
+    cluster.verify_convergence().await
+}

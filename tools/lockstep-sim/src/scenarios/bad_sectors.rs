@@ -3,6 +3,7 @@
 use lockstep_runtime::{Disk, PAGE_BYTES};
 use lockstep_types::{NodeId, PayloadRef};
 
+use super::client_operations::create_request;
 use super::*;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH};
 
@@ -110,6 +111,75 @@ fn short_read_error_at_the_start_of_all_nodes_quarantines_no_store() {
         simulation.start_hosts(&ALL_HOSTS);
         assert_eq!(simulation.list_node_ids(), expected_ids);
         simulation.time_recovery();
+    });
+}
+
+#[test]
+fn long_read_error_at_the_start_of_a_majority_quarantines_no_store() {
+    run_cluster(3, |simulation, _, _| {
+        let expected_ids = simulation.list_node_ids();
+        for (path, indexes) in STORE_PATHS.into_iter().zip([&ALL_HOSTS[..], &ALL_HOSTS[1..]]) {
+            for &index in indexes {
+                simulation.kill_process(index);
+                simulation.set_bad_page(index, path, Some(0));
+                simulation.hosts[index].resume_at = simulation.now;
+            }
+            simulation.run_for_millis(60_000);
+            indexes.iter().for_each(|index| simulation.set_bad_page(*index, path, None));
+            simulation.start_hosts(indexes);
+            assert_eq!(simulation.list_node_ids(), expected_ids);
+            simulation.time_recovery();
+        }
+    });
+}
+
+#[test]
+fn founder_that_lists_no_peer_replaces_a_store_with_a_bad_sector() {
+    run_cluster(3, |simulation, _, _| {
+        simulation.wait_for_truncation();
+        simulation.kill_process(0);
+        let config = &mut simulation.hosts[0].config;
+        config.peers.retain(|name, _| *name == config.name);
+        simulation.set_bad_page(0, STORE_PATHS[0], Some(0));
+        simulation.start_hosts(&[0]);
+        simulation.wait_until(|simulation| simulation.is_fresh(0));
+    });
+}
+
+#[test]
+fn start_waits_while_fsync_fails() {
+    run_cluster(3, |simulation, _, _| {
+        for index in ALL_HOSTS {
+            simulation.kill_process(index);
+            simulation.hosts[index].disk.set_sync_failure(true);
+            simulation.hosts[index].resume_at = simulation.now;
+        }
+        simulation.run_for_millis(100);
+        let engines = ALL_HOSTS.map(|index| simulation.get_process(index).engine.clone());
+        simulation.run_for_millis(5000);
+        simulation.hosts.iter().for_each(|host| host.disk.set_sync_failure(false));
+        simulation.start_hosts(&ALL_HOSTS);
+        simulation.time_recovery();
+        // A process that has exited is restarted with another engine.
+        for (index, engine) in engines.iter().enumerate() {
+            assert!(std::sync::Arc::ptr_eq(engine, &simulation.get_process(index).engine));
+        }
+    });
+}
+
+#[test]
+fn deleted_stores_are_written_again() {
+    run_cluster(1, |simulation, host, _| {
+        let disk = simulation.hosts[host].disk.clone();
+        simulation.wait_for_truncation();
+        simulation.run_for_millis(10_000);
+        STORE_PATHS.iter().for_each(|path| disk.remove_file(path.as_ref()).unwrap());
+        simulation.run_for_millis(5000);
+        assert!(STORE_PATHS.iter().all(|path| disk.read_file(path.as_ref()).is_ok()));
+
+        disk.remove_file(STORE_PATHS[0].as_ref()).unwrap();
+        simulation.run_request(host, create_request(), SMALL_BODY_BYTES).unwrap();
+        assert!(disk.read_file(STORE_PATHS[0].as_ref()).is_ok());
     });
 }
 

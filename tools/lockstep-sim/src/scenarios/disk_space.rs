@@ -1,7 +1,9 @@
 //! The blocks and inodes that payloads take, and the space that they leave to checkpoints.
 
+use lockstep_cluster::TaskRequest;
 use lockstep_runtime::Disk;
-use lockstep_types::ErrorCode;
+use lockstep_tasks::TaskOperation;
+use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::create_request;
 use super::*;
@@ -103,6 +105,57 @@ fn additions_leave_space_for_the_checkpoint_of_earlier_ones() {
         simulation.get_process(host).engine.set_batches_stalled(false);
         simulation.run_for_millis(6000);
         let response = simulation.send_request(host, create_request(), 100, BODY_BYTES);
+        assert!(simulation.wait_for_uid(&response).is_ok());
+    });
+}
+
+#[test]
+fn follower_with_a_backlog_stores_the_writes_that_fit() {
+    const BODY_BYTES: usize = 100_000;
+    run_cluster(3, |simulation, _, _| {
+        simulation.restart_with_config(|config| config.payload.disk_reserve_bytes = RESERVE_BYTES);
+        let (leader, follower) = simulation.write_beside_stopped_follower(0);
+        simulation.start_hosts(&[follower]);
+        simulation.get_process(follower).engine.set_batches_stalled(true);
+        let task_uids = Vec::from_iter(
+            (0..20).map(|_| simulation.run_request(leader, create_request(), BODY_BYTES).unwrap()),
+        );
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uids[19]));
+        simulation.run_for_millis(3000);
+        simulation.hosts[follower].disk.set_available_bytes(Some(RESERVE_BYTES + (2 << 20)));
+        simulation.kill_process((follower + 1) % 3);
+        simulation.run_request(leader, create_request(), BODY_BYTES).unwrap();
+        simulation.run_request(leader, create_request(), SMALL_BODY_BYTES).unwrap();
+    });
+}
+
+#[test]
+fn small_write_is_stored_while_the_whole_reserve_is_free() {
+    run_cluster(1, |simulation, host, _| {
+        simulation.restart_with_config(|config| config.payload.disk_reserve_bytes = 1 << 20);
+        simulation.get_process(host).engine.set_batches_stalled(true);
+        for _ in 0..20 {
+            simulation.run_request(host, create_request(), 100_000).unwrap();
+        }
+        simulation.hosts[host].disk.set_available_bytes(Some(2 << 20));
+        simulation.run_request(host, create_request(), SMALL_BODY_BYTES).unwrap();
+    });
+}
+
+#[test]
+fn large_deletion_may_use_the_reserve() {
+    const BODY_BYTES: usize = 300_000;
+    run_cluster(3, |simulation, _, _| {
+        simulation.restart_with_config(|config| config.payload.disk_reserve_bytes = RESERVE_BYTES);
+        for host in &simulation.hosts {
+            host.disk.set_available_bytes(Some(RESERVE_BYTES / 2));
+        }
+        let response = simulation.send_request(0, create_request(), 1, BODY_BYTES);
+        assert_eq!(simulation.wait_for_uid(&response), Err(ErrorCode::NoSpaceLeftOnDevice));
+        let index_uid = crate::workload::VALID_INDEX.into();
+        let operation = IndexOperation::DeleteDocumentsById { index_uid, version: None };
+        let request = TaskRequest::new(TaskOperation::Index(operation));
+        let response = simulation.send_request(0, request, 1, BODY_BYTES);
         assert!(simulation.wait_for_uid(&response).is_ok());
     });
 }

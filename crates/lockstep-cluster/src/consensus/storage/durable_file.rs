@@ -21,8 +21,7 @@ use crate::ClusterConfig;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that takes longer is reported as an error until it ends.
 const BLOCKED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// At startup, a file is quarantined once the same page has been unreadable for this long. A shorter
-/// error may be on every node at once.
+/// At startup, a bad sector is reported once the same page has been unreadable for this long.
 const BAD_SECTOR_TIMEOUT: Duration = Duration::from_secs(20);
 const RESERVE_FILE: &str = "raft/reserve";
 /// The reserve file is created only while this multiple of its size is free.
@@ -80,6 +79,10 @@ impl DurableFile {
         }
     }
 
+    pub async fn is_deleted(&self) -> bool {
+        self.run_operation(|file| Ok(file.is_deleted())).await.unwrap_or(false)
+    }
+
     /// Runs `operation` once, outside the async executor.
     pub async fn run_operation<T: Send + 'static>(
         &self,
@@ -100,8 +103,8 @@ impl DurableFile {
         self.runtime.run_blocking(Priority::Foreground, job).await
     }
 
-    /// Reads and decodes the file at startup. A file that is corrupt or has a bad sector is
-    /// quarantined and read as empty. Also returns whether a quarantined file exists.
+    /// Reads and decodes the file at startup. A corrupt file is quarantined and read as empty. One
+    /// with a bad sector is kept, and fails the call. Also returns whether a quarantined file exists.
     pub async fn load_content<T: Send + 'static>(
         &self,
         decode: impl Fn(&Records) -> Result<T, StoreError> + Copy + Send + 'static,
@@ -112,13 +115,9 @@ impl DurableFile {
             let path = self.path.clone();
             let lost_offset =
                 bad_sector.filter(|(_, at)| at.elapsed() >= BAD_SECTOR_TIMEOUT).map(|it| it.0);
-            let is_lost = move |error: &StoreError| match error {
-                StoreError::BadSector(offset) => Some(*offset) == lost_offset,
-                error => matches!(error, StoreError::Corrupt(_)),
-            };
             let operation = move |file: &mut RecordFile| {
                 let content = match file.read_records().and_then(|records| decode(&records)) {
-                    Err(error) if is_lost(&error) => {
+                    Err(error @ StoreError::Corrupt(_)) => {
                         tracing::error!(path = %path.display(), %error, "quarantining a store");
                         file.quarantine_file()?;
                         decode(&file.read_records()?)
@@ -129,7 +128,7 @@ impl DurableFile {
             };
             match self.run_operation(operation).await {
                 Err(error) if is_disk_full(&error) => self.wait_for_retry(error).await,
-                Err(error @ StoreError::BadSector(offset)) => {
+                Err(error @ StoreError::BadSector(offset)) if Some(offset) != lost_offset => {
                     bad_sector.take_if(|(previous_offset, _)| *previous_offset != offset);
                     bad_sector.get_or_insert((offset, Instant::now()));
                     self.wait_for_retry(error).await;

@@ -16,6 +16,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +59,7 @@ const STATE_FILE: StoreKind = StoreKind {
 };
 /// Begins the name of a directory, inside the data directory, that holds a forked history.
 pub const FORK_DIRECTORY_PREFIX: &str = "forked-";
+const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// No node has this id, so a vote for it grants nothing and excludes every other vote in its term.
@@ -165,7 +167,24 @@ impl Stores {
             }
         };
         let write_state = self.state.run_writer(config.raft.state_sync_interval);
-        futures::future::join3(self.log.run_writer(), write_state, maintain_reserve_file).await;
+        let restore_deleted_files = async {
+            loop {
+                tokio::time::sleep(DELETION_CHECK_INTERVAL).await;
+                if (self.log.file.is_deleted().await || self.state.file.is_deleted().await)
+                    && let Err(error) = self.scrub_files().await
+                {
+                    tracing::warn!(%error, "cannot restore a deleted store");
+                }
+            }
+        };
+        let write_log = self.log.run_writer();
+        futures::future::join4(
+            write_log,
+            write_state,
+            maintain_reserve_file,
+            restore_deleted_files,
+        )
+        .await;
     }
 
     /// Repairs the log of a Raft instance that stopped between installing a snapshot and purging.
@@ -236,6 +255,16 @@ impl Stores {
         self.log.file.close().await;
         self.state.file.close().await;
     }
+}
+
+/// Quarantines the store at `path`, which is not open.
+pub async fn quarantine_store(
+    config: &ClusterConfig,
+    runtime: &Runtime,
+    path: &Path,
+) -> Result<(), StoreError> {
+    let kind = if path.ends_with(LOG_FILE.relative_path) { LOG_FILE } else { STATE_FILE };
+    DurableFile::new(config, runtime, kind).run_operation(|file| file.quarantine_file()).await
 }
 
 /// Returns a report if the data directory keeps a history that has forked from the cluster's.

@@ -195,7 +195,17 @@ impl RecordFile {
                 database.begin_write().map_err(classify_error)?.commit().map_err(classify_error)?;
             }
             Ok(())
-        })
+        })?;
+        // A commit to an unlinked file succeeds, and is lost when the process ends.
+        match self.is_deleted() {
+            true => Err(io::Error::from(io::ErrorKind::NotFound).into()),
+            false => Ok(()),
+        }
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        let result = self.disk.open_file(&self.path, OpenMode::Read);
+        result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     }
 
     /// Atomically and durably replaces the file with one that holds only `records`.
@@ -269,6 +279,8 @@ impl RecordFile {
             StoreError::Io(cause) if cause.kind() != io::ErrorKind::StorageFull => {
                 self.find_bad_sector().map_or(error, StoreError::BadSector)
             }
+            // redb may report a failed read as corruption, or panic after it.
+            StoreError::Corrupt(_) => self.find_bad_sector().map_or(error, StoreError::BadSector),
             _ => error,
         })
     }
