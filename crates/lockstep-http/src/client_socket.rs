@@ -13,6 +13,9 @@ const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 /// would swap requests that are less far apart.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
+/// A pipelined request that has waited longer keeps its age, since the node may have been paused.
+const MAX_PIPELINE_WAIT: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClientSocket {
     /// Open for as long as a request of the connection is being served.
@@ -20,17 +23,26 @@ pub(crate) struct ClientSocket {
     accepted_at: Instant,
     /// How long the first bytes had waited by then.
     accept_delay: Duration,
+    /// When the previous request of the connection ended.
+    responded_at: Option<Instant>,
 }
 
 impl ClientSocket {
     pub(crate) fn new(socket: RawFd) -> Self {
         let accept_delay = read_tcp_state(socket).unwrap_or_default().time_since_data;
-        Self { socket, accepted_at: Instant::now(), accept_delay }
+        Self { socket, accepted_at: Instant::now(), accept_delay, responded_at: None }
     }
 
-    /// When the current request reached this machine.
+    pub(crate) fn record_response(&mut self) {
+        self.responded_at = Some(Instant::now());
+    }
+
+    /// When the current request reached this machine, or had its turn if it was pipelined.
     pub(crate) fn get_arrival_time(&self) -> Instant {
         let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
+        if let Some(responded_at) = self.responded_at.filter(|_| age <= MAX_PIPELINE_WAIT) {
+            age = age.min(responded_at.elapsed());
+        }
         if age <= MAX_TICK_DURATION {
             age = Duration::ZERO;
         }
@@ -73,4 +85,27 @@ fn read_tcp_state(socket: RawFd) -> Option<TcpState> {
 #[cfg(not(target_os = "linux"))]
 fn read_tcp_state(_socket: RawFd) -> Option<TcpState> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn a_pipelined_request_arrives_when_its_predecessor_is_answered() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (server, _) = listener.accept().unwrap();
+        let mut socket = ClientSocket::new(server.as_raw_fd());
+        client.write_all(b"two requests").unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        let responded_at = Instant::now();
+        assert!(socket.get_arrival_time() < responded_at);
+        socket.record_response();
+        assert!(socket.get_arrival_time() >= responded_at);
+    }
 }

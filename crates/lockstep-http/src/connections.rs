@@ -34,7 +34,7 @@ enum Activity {
 
 pub(crate) struct ConnectionState {
     pub socket: RawFd,
-    pub client_socket: ClientSocket,
+    pub client_socket: Mutex<ClientSocket>,
     activity: Mutex<Activity>,
     abort_handle: AbortHandle,
 }
@@ -58,6 +58,7 @@ impl ConnectionState {
 
 impl Drop for BusyGuard {
     fn drop(&mut self) {
+        self.0.client_socket.lock().record_response();
         self.0.set_activity(Activity::Idle { since: Instant::now() });
     }
 }
@@ -87,7 +88,7 @@ impl ConnectionTable {
         let activity = Mutex::new(Activity::Unused { since: Instant::now() });
         let state = Arc::new(ConnectionState {
             socket,
-            client_socket: ClientSocket::new(socket),
+            client_socket: ClientSocket::new(socket).into(),
             activity,
             abort_handle,
         });

@@ -54,7 +54,7 @@ pub(crate) async fn handle_request(
     } else {
         match match_route(&head.method, head.uri.path()) {
             Ok(matched) => {
-                let socket = matched.route.registers_task.then_some(connection.client_socket);
+                let socket = matched.route.registers_task.then(|| *connection.client_socket.lock());
                 let body = BodyReader::from_connection(api.clone(), &head.headers, body, socket);
                 let mut request = Request::new(matched, head, body);
                 request.connection = Some(connection.clone());

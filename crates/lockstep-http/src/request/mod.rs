@@ -72,7 +72,7 @@ impl Request {
     }
 
     pub(crate) fn get_client_socket(&self) -> Option<ClientSocket> {
-        self.connection.as_ref().map(|connection| connection.client_socket)
+        self.connection.as_ref().map(|connection| *connection.client_socket.lock())
     }
 
     /// Checks the credential, and counts the request toward its key's share of the connections.
