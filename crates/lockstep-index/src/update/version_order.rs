@@ -301,7 +301,9 @@ impl<'a> VersionedDocument<'a> {
         };
         let is_changed =
             |key: &str| names.as_ref().is_none_or(|names| names.contains(get_top_level_name(key)));
-        let mut writes = self.editor.extract_dotted_keys(version, is_changed);
+        // A deletion adds no object that could absorb a dotted key, so the key keeps its position.
+        let is_reverted = |key: &str| !matches!(action, Action::Delete) && is_changed(key);
+        let mut writes = self.editor.extract_dotted_keys(version, is_reverted);
         for (key, object) in &mut self.dotted_writes {
             if object.base > version || !is_changed(key) {
                 continue;

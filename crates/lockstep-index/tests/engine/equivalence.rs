@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
-use lockstep_types::{Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
+use lockstep_types::{Digest, ENGINE_VERSION, ErrorCode, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -99,14 +99,10 @@ fn assert_index_equals_model(index: &IndexView, model: &ModelIndex) {
     }
 }
 
-/// Applies each task by itself, with no merge, preparation or restart. The model orders versions as
-/// cluster version 2 does. With later rules, which `version_order` checks, it adopts the documents.
-fn compute_expectations(
-    tasks: &[Task],
-    mode: VersionMode,
-    engine_version: u32,
-) -> Vec<Expectation> {
-    let (mut reference, mut model) = (TestEngine::new(), Model::default());
+/// Applies each task by itself, with no merge, preparation or restart.
+fn compute_expectations(tasks: &[Task], engine_version: u32) -> Vec<Expectation> {
+    let (mut reference, mut model) =
+        (TestEngine::new(), Model { engine_version, ..Model::default() });
     reference.engine_version = engine_version;
     let apply_task = |task: &Task| {
         let enqueued_at = compute_enqueued_at(reference.get_applied_count() as u64);
@@ -115,14 +111,12 @@ fn compute_expectations(
         let count = details["indexedDocuments"].as_u64().or(details["deletedDocuments"].as_u64());
         let result =
             outcome.error.as_ref().map_or(Ok(count.unwrap_or(0) as usize), |error| Err(error.code));
+        let old_model = model.clone();
         let expected = model.apply_task(task, enqueued_at);
-        if mode == VersionMode::None || engine_version == 2 {
-            assert_eq!(result, expected, "{:?} {}", task.operation, task.payload.trim());
+        if model.allows_refusal && result == Err(ErrorCode::InvalidDocumentVersion) {
+            model = old_model;
         } else {
-            for (uid, index) in reference.engine.get_version().unwrap().indexes.iter() {
-                let documents = list_documents(index).into_iter().map(|it| it.parse().unwrap());
-                model.indexes.get_mut(uid).unwrap().documents = documents.collect();
-            }
+            assert_eq!(result, expected, "{:?} {}", task.operation, task.payload.trim());
         }
         Expectation {
             model: model.clone(),
@@ -177,7 +171,7 @@ fn run_seed(seed: u64, engine_version: u32) {
     let mode = [VersionMode::None, VersionMode::Numbers, VersionMode::Times][seed as usize % 3];
     let mut generator = TaskGenerator { random, mode, task_uid: 0 };
     let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generator.generate_task()));
-    let expectations = compute_expectations(&tasks, mode, engine_version);
+    let expectations = compute_expectations(&tasks, engine_version);
     let mut engine = TestEngine::with_options(EngineOptions {
         indexing_thread_count: random.random_range(1..4),
         merges_in_background: seed.is_multiple_of(4),

@@ -309,3 +309,12 @@ fn a_late_filter_restores_the_update_that_a_newer_filter_removed() {
         "the update stays deleted"
     );
 }
+
+#[test]
+fn a_late_deletion_keeps_the_position_of_a_dotted_key() {
+    let engine = create_engine();
+    let row = json!({ "id": 1, "size.width": 2, "v": 6 });
+    let deletion = Task::delete_documents(json!([1])).with_version(5);
+    apply_tasks(&engine, [Task::update_documents(&row), deletion]);
+    assert_eq!(list_values(&engine)[0].to_string(), row.to_string());
+}

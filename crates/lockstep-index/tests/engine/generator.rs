@@ -12,7 +12,7 @@ pub const PRICE_COUNT: u64 = 4;
 const ID_COUNT: u64 = 60;
 
 /// Padding that makes a payload large enough to be prepared before it has a time.
-const PADDING_BYTES: usize = 32 << 10;
+pub const PADDING_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum VersionMode {

@@ -1,31 +1,34 @@
-//! A reference model of the index state.
+//! A reference model of the index state, with the version rules of cluster version 2.
+//! `replay_model` has those of later cluster versions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_types::{ErrorCode, FullFeed, IndexOperation, WriteMethod};
 use serde_json::{Map, Value, json};
 
+use crate::generator::PADDING_BYTES;
 use crate::harness::Task;
+use crate::write_log::WriteLog;
 
 pub const VERSION_ATTRIBUTE: &str = "version";
 
 /// A number or a time in microseconds, and the count of unversioned writes just above it.
-type Version = (i64, u32);
-const LOWEST: Version = (i64::MIN, 0);
+pub type Version = (i64, u32);
+pub const LOWEST: Version = (i64::MIN, 0);
 
 /// Returns the version in a document or parameter, and whether it is a time in the first second of 1970.
-fn parse_version(value: &Value) -> Option<(Version, bool)> {
+pub fn parse_version(value: &Value) -> Option<(Version, bool)> {
     let text = get_id(value);
     let micros = text.strip_prefix("1970-01-01T00:00:00.").and_then(|rest| rest.strip_suffix('Z'));
     Some(((micros.unwrap_or(&text).parse().ok()?, 0), micros.is_some()))
 }
 
-fn get_id(value: &Value) -> String {
+pub fn get_id(value: &Value) -> String {
     value.to_string().replace('"', "")
 }
 
 /// Evaluates `price = N`, the only filter of the model.
-fn matches_filter(document: &Value, filter: Option<&str>) -> bool {
+pub fn matches_filter(document: &Value, filter: Option<&str>) -> bool {
     filter.is_none_or(|filter| filter == format!("price = {}", document["price"]))
 }
 
@@ -47,6 +50,7 @@ pub struct ModelIndex {
     /// Only the settings that a task has set.
     pub settings: Value,
     versions: Versions,
+    pub log: WriteLog,
 }
 
 impl ModelIndex {
@@ -56,11 +60,11 @@ impl ModelIndex {
             .is_some_and(|attributes| attributes.contains(&json!(attribute)))
     }
 
-    fn is_versioned(&self) -> bool {
+    pub fn is_versioned(&self) -> bool {
         self.settings["versionAttribute"].is_string()
     }
 
-    fn find_position(&self, id: &str) -> Option<usize> {
+    pub fn find_position(&self, id: &str) -> Option<usize> {
         self.documents.iter().position(|document| get_id(&document["id"]) == id)
     }
 
@@ -197,7 +201,7 @@ impl ModelIndex {
         is_applied
     }
 
-    fn list_matching_ids(&self, filter: Option<&str>) -> Result<Vec<String>, ErrorCode> {
+    pub fn list_matching_ids(&self, filter: Option<&str>) -> Result<Vec<String>, ErrorCode> {
         if filter.is_some() && !self.has_setting("filterableAttributes", "price") {
             return Err(ErrorCode::InvalidDocumentFilter);
         }
@@ -334,6 +338,9 @@ impl ModelIndex {
 #[derive(Clone, Default)]
 pub struct Model {
     pub indexes: BTreeMap<String, ModelIndex>,
+    pub engine_version: u32,
+    /// Whether the manual lets the last task fail as too late.
+    pub allows_refusal: bool,
 }
 
 impl Model {
@@ -341,6 +348,7 @@ impl Model {
     pub fn apply_task(&mut self, task: &Task, enqueued_at: u64) -> Result<usize, ErrorCode> {
         use IndexOperation::*;
         let payload: Value = serde_json::from_str(&task.payload).unwrap();
+        self.allows_refusal = false;
         if let SwapIndexes { swaps } = &task.operation {
             let (left_uid, right_uid) = swaps[0].indexes.clone();
             let get_index = |uid| self.indexes.get(uid).cloned().ok_or(ErrorCode::IndexNotFound);
@@ -353,7 +361,13 @@ impl Model {
             self.indexes.entry(uid.to_owned()).or_default();
         }
         let mut index = self.indexes.get(uid).cloned().ok_or(ErrorCode::IndexNotFound)?;
-        let count = index.apply_operation(&task.operation, &payload, enqueued_at as i64)?;
+        index.log.has_shared_time = task.payload.len() > PADDING_BYTES;
+        let result = match self.engine_version {
+            2 => index.apply_operation(&task.operation, &payload, enqueued_at as i64),
+            _ => index.apply_in_version_order(&task.operation, &payload, enqueued_at as i64),
+        };
+        self.allows_refusal = index.log.allows_refusal;
+        let count = result?;
         match task.operation {
             DeleteIndex { .. } => self.indexes.remove(uid),
             _ => self.indexes.insert(uid.to_owned(), index),
