@@ -1,9 +1,10 @@
 //! The write queue: no write passes a conflicting one that was listed before it was sent, and a
-//! closed write is never registered.
+//! closed request is never registered. A write whose reservation was closed may be registered under
+//! a new request id, unless a conflicting write has passed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lockstep_tasks::{RequestId, Task, TaskState};
+use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
 
 use super::Checker;
 
@@ -11,12 +12,19 @@ use super::Checker;
 pub(super) struct QueueHistory {
     /// The write id of each listed request, and the count of writes sent when it was first listed.
     listed: BTreeMap<RequestId, (usize, usize)>,
-    /// Writes without an idempotency key, which have only one request.
-    closed_write_ids: BTreeSet<usize>,
+    /// The same for the closed requests of writes without an idempotency key.
+    closed: BTreeMap<RequestId, (usize, usize)>,
 }
 
 fn parse_write_id(custom_metadata: Option<&str>) -> usize {
     custom_metadata.and_then(|text| text.parse().ok()).expect("the metadata names the write")
+}
+
+/// The generated idempotency key of a request is its id.
+fn is_request_registered(state: &TaskState, request_id: RequestId) -> bool {
+    let key =
+        IdempotencyKey { key: request_id.to_le_bytes(), request_hash: [0; 16], is_generated: true };
+    !matches!(state.find_idempotent_task(&key), Ok(None))
 }
 
 /// `state` is the newest so far, and `new_tasks` are those that no earlier state had.
@@ -25,12 +33,26 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
     let new_ids = Vec::from_iter(
         new_tasks.iter().map(|task| parse_write_id(task.custom_metadata.as_deref())),
     );
-    let mut passed_count = 0;
+    let (mut passed_count, mut resubmitted_count) = (0, 0);
     for (offset, &write_id) in new_ids.iter().enumerate() {
-        assert!(
-            !history.closed_write_ids.contains(&write_id),
-            "R3: closed write {write_id} is registered"
-        );
+        for (request_id, &(_, sent_count)) in
+            history.closed.iter().filter(|(_, (id, _))| *id == write_id)
+        {
+            assert!(
+                !is_request_registered(state, *request_id),
+                "R3: closed write {write_id} is registered"
+            );
+            let later_id = (sent_count..writes.count_writes()).find(|id| {
+                writes.is_registered(*id)
+                    && !new_ids[offset..].contains(id)
+                    && writes.is_conflict(write_id, *id)
+            });
+            assert_eq!(
+                later_id, None,
+                "R3: closed write {write_id} follows a later conflicting write"
+            );
+            resubmitted_count += 1;
+        }
         for (request_id, &(listed_id, sent_count)) in &history.listed {
             let is_passed = write_id >= sent_count
                 && (state.is_write_queued(*request_id)
@@ -43,14 +65,15 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         }
     }
     let dequeued = history.listed.extract_if(.., |id, _| !state.is_write_queued(*id));
-    let closed_ids = dequeued.map(|(_, (write_id, _))| write_id);
-    let closed_ids =
-        Vec::from_iter(closed_ids.filter(|id| !writes.has_key(*id) && !writes.is_registered(*id)));
-    history.closed_write_ids.extend(&closed_ids);
+    let closed = Vec::from_iter(dequeued.filter(|(request_id, (write_id, _))| {
+        !writes.has_key(*write_id) && !is_request_registered(state, *request_id)
+    }));
+    history.closed.extend(closed.iter().copied());
     for write in state.queued_writes() {
         let write_id = parse_write_id(write.custom_metadata.as_deref());
         history.listed.entry(write.request_id).or_insert((write_id, writes.count_writes()));
     }
-    closed_ids.iter().for_each(|_| checker.count_event("queued writes closed"));
+    closed.iter().for_each(|_| checker.count_event("queued writes closed"));
+    (0..resubmitted_count).for_each(|_| checker.count_event("closed reservations resubmitted"));
     (0..passed_count).for_each(|_| checker.count_event("queued writes passed"));
 }
