@@ -14,4 +14,7 @@ the error names a wrong path, a permission or a read-only file system. `SIGTERM`
 **Tests.** `start_waits_while_fsync_fails`. The retry of the index directory and the signal were
 checked only on real processes, with injected errors.
 
-**Cost.** None without a fault. A waiting node answers no request.
+**Open.** A waiting node answers no request, because Raft counts what it reads at a start as durable.
+`node_that_starts_while_fsync_fails_serves_requests` is expected to fail.
+
+**Cost.** None without a fault.

@@ -167,6 +167,19 @@ fn start_waits_while_fsync_fails() {
     });
 }
 
+/// A known issue: the node waits until its stores are durable.
+#[test]
+#[should_panic(expected = "the node serves no request")]
+fn node_that_starts_while_fsync_fails_serves_requests() {
+    run_cluster(3, |simulation, _, followers| {
+        simulation.kill_process(followers[0]);
+        simulation.hosts[followers[0]].disk.set_sync_failure(true);
+        simulation.hosts[followers[0]].resume_at = simulation.now;
+        simulation.run_for_millis(30_000);
+        assert!(simulation.hosts[followers[0]].get_node().is_some(), "the node serves no request");
+    });
+}
+
 #[test]
 fn deleted_stores_are_written_again() {
     run_cluster(1, |simulation, host, _| {
