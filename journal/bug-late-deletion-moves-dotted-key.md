@@ -33,4 +33,5 @@ The model takes these details from the engine, because the manual leaves them op
 | The earlier of two equal versions wins | 1 |
 | A late row skips newer filters | 5 |
 | A late filter reads current values | 2 |
-| Removing the setting restarts the versions | None of the 40. `floors.rs` has a directed test |
+| A task fails if three rows of an id include an outdated one | 1 |
+| Removing the setting restarts the versions | 44, beyond the default of 40 seeds. `floors.rs` has a directed test |

@@ -243,7 +243,6 @@ impl ModelIndex {
     }
 
     fn update_settings(&mut self, patch: &Value) {
-        let old_filterable = self.settings["filterableAttributes"].clone();
         for (name, value) in patch.as_object().unwrap() {
             self.settings[name] = value.clone();
         }
@@ -256,10 +255,8 @@ impl ModelIndex {
             }
             self.log.has_times = has_times;
         }
-        if self.settings["filterableAttributes"] != old_filterable {
-            let keeps_prices = self.has_setting("filterableAttributes", "price");
-            self.log.history_start = keeps_prices.then_some(self.log.arrival_count);
-        }
+        let start = self.log.history_start.unwrap_or(self.log.arrival_count);
+        self.log.history_start = self.has_setting("filterableAttributes", "price").then_some(start);
     }
 
     /// Keeps only the floors of the ids that were deleted before.

@@ -95,7 +95,7 @@ pub struct WriteLog {
     pub has_times: Option<bool>,
     pub has_had_setting: bool,
     pub arrival_count: usize,
-    /// `arrival_count` at the last change of the filterable attributes, if they include `price`.
+    /// `arrival_count` when `price` became filterable, if it is.
     pub history_start: Option<usize>,
     pub writes: BTreeMap<String, Vec<(Rank, Effect)>>,
     pub filters: Vec<(Rank, Effect)>,
@@ -259,6 +259,7 @@ impl WriteLog {
             || price_writes
                 .iter()
                 .any(|(rank, _)| self.history_start.is_none_or(|start| rank.1 <= start))
-            || naming_feeds.count() > 2
+            || naming_feeds.count() > 8
+            || newer.iter().filter(|(_, effect)| matches!(effect, Effect::Row(..))).count() > 8
     }
 }
