@@ -56,6 +56,14 @@ struct Reading {
     timestamp: BootTimestamp,
 }
 
+#[derive(Clone, Copy)]
+struct PreciseSample {
+    /// The voter's boot time at `received_at`, which is a local boot time.
+    estimate: LeaderTimeEstimate,
+    received_at: Duration,
+    round_trip: Duration,
+}
+
 #[derive(Serialize, Deserialize)]
 struct ReadClock;
 
@@ -76,8 +84,8 @@ pub(crate) struct ClusterClock {
     process_id: u64,
     /// Each other voter's last reading, with the local boot time of its arrival.
     samples: Mutex<BTreeMap<NodeId, (Reading, Duration)>>,
-    /// Each other voter's most precise recent reading, with the local boot time of its arrival.
-    precise_samples: Mutex<BTreeMap<NodeId, (LeaderTimeEstimate, Duration)>>,
+    /// Each other voter's recent reading with the shortest round trip.
+    precise_samples: Mutex<BTreeMap<NodeId, PreciseSample>>,
     /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
     logged_time: AtomicU64,
 }
@@ -183,7 +191,8 @@ impl ClusterClock {
         if lower_bound.process_id == self.process_id {
             return Some(LeaderTimeEstimate { lower_bound, max_error: Duration::ZERO });
         }
-        let (mut estimate, received_at) = *self.precise_samples.lock().get(&view.leader_id?)?;
+        let PreciseSample { mut estimate, received_at, .. } =
+            *self.precise_samples.lock().get(&view.leader_id?)?;
         estimate.lower_bound.boot_time += self.clock.get_boot_time().saturating_sub(received_at);
         Some(estimate)
     }
@@ -231,23 +240,30 @@ impl ClusterClock {
     async fn sample_voter(&self, id: NodeId, address: &str) {
         let sent_at = self.clock.get_boot_time();
         let response = self.endpoint.call(address, &ReadClock, MAX_SAMPLE_ROUND_TRIP).await;
+        let wall_time = self.clock.get_wall_time_micros();
         let received_at = self.clock.get_boot_time();
+        let round_trip = received_at - sent_at;
         // A paused process finds the response ready before it notices the timeout.
-        if let Ok(reading) = response
-            && received_at - sent_at <= MAX_SAMPLE_ROUND_TRIP
-        {
-            let (lower_bound, max_error) = (reading.timestamp, received_at - sent_at);
-            let mut precise_samples = self.precise_samples.lock();
-            if precise_samples.get(&id).is_none_or(|(old, old_received_at)| {
-                let max_drift = (received_at - *old_received_at) / CLOCK_RATE_ERROR_DIVISOR;
-                old.lower_bound.process_id != lower_bound.process_id
-                    || max_error <= old.max_error + max_drift
-            }) {
-                precise_samples
-                    .insert(id, (LeaderTimeEstimate { lower_bound, max_error }, received_at));
-            }
-            drop(precise_samples);
-            self.samples.lock().insert(id, (reading, received_at));
+        let (Ok(mut reading), true) = (response, round_trip <= MAX_SAMPLE_ROUND_TRIP) else {
+            return;
+        };
+        let mut estimate =
+            LeaderTimeEstimate { lower_bound: reading.timestamp, max_error: round_trip };
+        // The wall clocks tell how the round trip is divided, unless it shows that they disagree.
+        let return_time = wall_time.checked_sub(reading.wall_time).map(Duration::from_micros);
+        if let Some(return_time) = return_time.filter(|time| *time <= round_trip) {
+            estimate.lower_bound.boot_time += return_time;
+            (estimate.max_error, reading.wall_time) = (Duration::ZERO, wall_time);
         }
+        let mut precise_samples = self.precise_samples.lock();
+        if precise_samples.get(&id).is_none_or(|old| {
+            let max_drift = (received_at - old.received_at) / CLOCK_RATE_ERROR_DIVISOR;
+            old.estimate.lower_bound.process_id != reading.timestamp.process_id
+                || round_trip <= old.round_trip + max_drift
+        }) {
+            precise_samples.insert(id, PreciseSample { estimate, received_at, round_trip });
+        }
+        drop(precise_samples);
+        self.samples.lock().insert(id, (reading, received_at));
     }
 }

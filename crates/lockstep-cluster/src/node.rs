@@ -191,13 +191,15 @@ impl Node {
         self.membership.transfer_leadership(target)
     }
 
-    /// Waits a short time for the index to load or for a lease holder to forward to, so that the
-    /// first requests after a restart are delayed instead of refused.
+    /// Waits a short time for the index to load, for a lease holder to forward to and for the
+    /// leader's clock, so that the first requests after a restart do not fail.
     pub async fn wait_for_startup(&self) {
         let deadline = Instant::now() + self.context.config.raft.election_timeout * 2;
+        let clock = &self.context.replica.context.clock;
         while Instant::now() < deadline
             && (self.context.replica.inspector.get_status().phase == ApplierPhase::Loading
-                || self.context.replica.reads.check_health().is_err())
+                || self.context.replica.reads.check_health().is_err()
+                || clock.bound_leader_time(&self.context.consensus.get_view()).is_none())
         {
             tokio::time::sleep(self.context.config.raft.heartbeat_interval / 2).await;
         }

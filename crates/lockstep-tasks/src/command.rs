@@ -128,6 +128,9 @@ pub struct RegisterTask {
     /// For a task that `restore-index` repeats, the time that the index sees in place of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_enqueued_at: Option<TimestampMicros>,
+    /// The write had reached a node by this time. `None` below cluster version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrived_at: Option<TimestampMicros>,
 }
 
 impl RegisterTask {
@@ -145,6 +148,7 @@ impl RegisterTask {
             authorizing_key_uid: None,
             engine_version: None,
             original_enqueued_at: None,
+            arrived_at: None,
         }
     }
 

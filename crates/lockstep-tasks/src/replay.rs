@@ -20,6 +20,8 @@ pub struct ReplayTask {
     pub engine_version: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_enqueued_at: Option<TimestampMicros>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrived_at: Option<TimestampMicros>,
     /// The client's idempotency key, which a cluster that is restored from an archive must know.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client_key: Option<Box<crate::IdempotencyKey>>,

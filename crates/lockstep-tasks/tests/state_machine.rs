@@ -40,6 +40,7 @@ impl Log {
     fn build_record(&self, sequence: u64) -> RegisterTask {
         RegisterTask {
             original_enqueued_at: None,
+            arrived_at: None,
             operation: TaskOperation::Index(IndexOperation::DeleteDocumentsById {
                 index_uid: "parts".into(),
                 version: None,

@@ -29,7 +29,7 @@ pub(super) struct ArrivalStamp {
 pub(super) struct ArrivalTime {
     local_time: BootTimestamp,
     pub earliest: Duration,
-    latest: Duration,
+    pub latest: Duration,
 }
 
 impl ArrivalStamp {

@@ -101,6 +101,8 @@ pub(super) struct Work {
     pub submitted_at: Instant,
     pub last_attempt_at: Instant,
     pub arrival_time: Option<ArrivalTime>,
+    /// The upper bound of `arrival_time`, on the clock of the log.
+    pub arrival_timestamp: Option<TimestampMicros>,
     /// When `Position::is_sorting` ends.
     pub sorted_at: Instant,
     pub inversion_check: Option<InversionCheck>,
@@ -133,6 +135,7 @@ impl Entry {
             submitted_at: Instant::now(),
             last_attempt_at: Instant::now(),
             arrival_time: None,
+            arrival_timestamp: None,
             sorted_at: close_at,
             inversion_check: None,
             cost: TaskCost::Small,
@@ -296,6 +299,7 @@ impl Work {
             payload,
             membership_epoch: membership_epoch.unwrap_or(0),
             timestamp,
+            arrived_at: self.arrival_timestamp,
             request_id: Some(submission.request_id),
             ..submission.record.clone()
         })

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Abortable;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -30,18 +30,19 @@ const IDLE_CLOSE_DELAY: Duration = Duration::from_secs(2);
 const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Server {
-    listener: TcpListener,
+    socket: TcpSocket,
     tls_acceptor: Option<Arc<TlsAcceptor>>,
 }
 
 impl Server {
-    /// Call it inside the runtime of the [`crate::Executor`].
+    /// Connections are refused until [`Self::serve`]. A write that waited in the backlog of a
+    /// starting node would be refused, because other nodes register later writes meanwhile.
     pub fn bind(address: SocketAddr, config: &HttpConfig) -> io::Result<Self> {
         let tls_acceptor = config.tls.as_ref().map(TlsAcceptor::start).transpose()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { listener: socket.listen(LISTEN_BACKLOG)?, tls_acceptor })
+        Ok(Self { socket, tls_acceptor })
     }
 
     pub fn tls_acceptor(&self) -> Option<&Arc<TlsAcceptor>> {
@@ -54,7 +55,8 @@ impl Server {
         api: Arc<Api>,
         shutdown: impl Future<Output = ()>,
         drain_timeout: Duration,
-    ) {
+    ) -> io::Result<()> {
+        let listener = self.socket.listen(LISTEN_BACKLOG)?;
         let tasks = TaskTracker::new();
         let close_signal = CancellationToken::new();
         let mut shutdown = pin!(shutdown);
@@ -76,7 +78,7 @@ impl Server {
         loop {
             tokio::select! {
                 () = &mut shutdown => break,
-                accepted = self.listener.accept() => match accepted {
+                accepted = listener.accept() => match accepted {
                     Ok((stream, _)) => spawn_connection(stream, wait_for_capacity(&api, &tasks).await),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -86,16 +88,17 @@ impl Server {
             }
         }
         // Closing the listener would reset the connections in its backlog.
-        while let Some(Ok((stream, _))) = self.listener.accept().now_or_never() {
+        while let Some(Ok((stream, _))) = listener.accept().now_or_never() {
             spawn_connection(stream, wait_for_capacity(&api, &tasks).await);
         }
-        drop(self.listener);
+        drop(listener);
         tasks.close();
         let _ = timeout(IDLE_CLOSE_DELAY, tasks.wait()).await;
         close_signal.cancel();
         if timeout(drain_timeout, tasks.wait()).await.is_err() {
             tracing::warn!(connection_count = tasks.len(), "drain timeout expired");
         }
+        Ok(())
     }
 }
 

@@ -91,6 +91,7 @@ pub(super) fn register_task(
             deleted_task_uids,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
+            arrived_at: record.arrived_at,
             client_key: Some(stored_key).filter(|key| !key.is_generated).map(Box::new),
         },
     );

@@ -142,10 +142,10 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         let handover = cluster_runtime.spawn(async move { node.begin_shutdown().await });
         let _ = tokio::join!(handover, tokio::time::sleep(shutdown_delay));
     };
-    http_runtime.block_on(server.serve(api.clone(), shutdown, drain_timeout));
+    let result = http_runtime.block_on(server.serve(api.clone(), shutdown, drain_timeout));
     cluster_runtime.block_on(node.shut_down());
     tracing::info!("node stopped");
     // Dropping a runtime would wait for its blocking jobs, such as a large batch.
     cluster_runtime.shutdown_background();
-    Ok(())
+    result.with_context(|| format!("cannot serve --http-addr {http_address}"))
 }

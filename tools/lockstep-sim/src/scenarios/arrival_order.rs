@@ -275,9 +275,7 @@ fn write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing() {
     });
 }
 
-/// The arrival time on another node is known only to within the round trip to it.
 #[test]
-#[should_panic(expected = "the second write is refused")]
 fn write_through_a_distant_node_may_directly_follow_an_acknowledged_one() {
     run_scenario(|simulation, leader, followers| {
         let delays = list_links(followers[0]).map(|link| (link, Duration::from_millis(200)));
@@ -286,5 +284,72 @@ fn write_through_a_distant_node_may_directly_follow_an_acknowledged_one() {
         assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
         let result = simulation.run_request(followers[0], create_request(), SMALL_BYTES);
         assert_eq!(result, Ok(2), "the second write is refused");
+    });
+}
+
+#[test]
+fn write_on_an_asymmetric_link_does_not_revert_a_later_one() {
+    run_scenario(|simulation, leader, followers| {
+        for (uid, clock_error_micros) in [(1, 0), (2, -600_000), (3, 600_000)] {
+            simulation.checker.lock().has_wall_clock_errors = true;
+            simulation.hosts[followers[0]].clock.set_error(0.0, clock_error_micros);
+            let delay = Duration::from_millis(400);
+            simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+            simulation.run_for_millis(30_000);
+            let first = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+            simulation.run_for_millis(60);
+            let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+            assert_eq!(simulation.wait_for_uid(&later), Ok(uid));
+            assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::NoQuorum));
+        }
+    });
+}
+
+#[test]
+fn write_follows_an_earlier_one_that_the_previous_leader_registered_after_its_arrival() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        let feed = simulation.send_compressed_feed(leader, Duration::from_millis(600), true);
+        simulation.run_for_millis(200);
+        let arrived_at = simulation.now;
+        assert_eq!(simulation.wait_for_uid(&feed), Ok(1));
+        simulation.crash_host(leader);
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let change = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&change), Ok(2));
+    });
+}
+
+#[test]
+fn delayed_write_passes_a_later_one_in_the_queue() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(300);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let delayed = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(60);
+        simulation.router.lock().link_delays.clear();
+        let feed = simulation.send_compressed_feed(leader, LEASE_DURATION, true);
+        assert_eq!([delayed, feed].map(|write| simulation.wait_for_uid(&write)), [Ok(1), Ok(2)]);
+    });
+}
+
+#[test]
+fn writes_wait_for_earlier_ones_while_several_nodes_are_slow() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        for follower in &followers[..2] {
+            let mut request = create_request();
+            request.client.request_age = Duration::from_millis(100);
+            assert!(simulation.run_request(*follower, request, SMALL_BYTES).is_ok());
+            simulation.run_for_millis(200);
+        }
+        let delay = Duration::from_millis(180);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let delayed = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(60);
+        simulation.router.lock().link_delays.clear();
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert_eq!([delayed, later].map(|write| simulation.wait_for_uid(&write)), [Ok(3), Ok(4)]);
     });
 }

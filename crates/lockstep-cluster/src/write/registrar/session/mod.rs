@@ -3,6 +3,7 @@
 //!
 //! This file reacts to arrivals and results. [`schedule`] decides what to do next.
 
+mod arrival_delays;
 mod position;
 mod schedule;
 mod slow_submitters;
@@ -19,6 +20,7 @@ use lockstep_types::{ApiError, ErrorCode, PayloadRef};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
+use self::arrival_delays::ArrivalDelays;
 use self::position::RecentTasks;
 use self::slow_submitters::SubmitterDelays;
 use super::{PayloadIds, Registrar};
@@ -76,6 +78,7 @@ pub(super) struct Session<'a> {
     /// The same for unlisted writes whose submitter had yet to confirm them.
     unlisted_refusals: VecDeque<(RequestId, ApiError)>,
     recent_tasks: RecentTasks,
+    arrival_delays: ArrivalDelays,
     submitter_delays: SubmitterDelays,
     /// When the writes that waited for this leader are expected to have reached it.
     sorted_at: Instant,
@@ -100,6 +103,7 @@ impl<'a> Session<'a> {
             refusals: VecDeque::new(),
             unlisted_refusals: VecDeque::new(),
             recent_tasks: RecentTasks::new(&registrar.context),
+            arrival_delays: ArrivalDelays::new(),
             submitter_delays: SubmitterDelays::new(),
             sorted_at: Instant::now()
                 + registrar.config.raft.heartbeat_interval * SORTING_HEARTBEAT_COUNT,

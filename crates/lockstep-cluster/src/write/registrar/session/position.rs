@@ -1,7 +1,7 @@
 //! Gives a write the position that its arrival time calls for, although it reached the leader after
 //! later writes.
 //!
-//! It passes the later writes that are not yet in the log. If it is late and a later write is in the
+//! It passes the later writes that are not yet proposed. If it is late and a later write is in the
 //! log, that is an *inversion*: the write is refused if the two conflict, since it would revert
 //! the other.
 
@@ -16,7 +16,7 @@ use super::{JobResult, Session};
 use crate::apply::Preparer;
 use crate::replica::ReplicaContext;
 use crate::write::arrival_time::{ArrivalTime, MAX_CONCURRENT_INTERVAL};
-use crate::write::entry::{Entry, InversionCheck, JobHandle, Listing};
+use crate::write::entry::{Entry, InversionCheck, JobHandle, Listing, Stage};
 use crate::write::messages::Intent;
 use crate::write::order::{Position, Scope, WriteSetState, find_conflict};
 
@@ -37,8 +37,7 @@ struct RecentTask {
     registered_at: Duration,
 }
 
-/// The last tasks that this session has registered. The arrival time of an older task is taken to be
-/// its `enqueued_at`.
+/// The last tasks that this session has registered. The log has the arrival time of an older task.
 pub(super) struct RecentTasks {
     /// By uid.
     tasks: VecDeque<RecentTask>,
@@ -72,35 +71,64 @@ type WriteContent = (IndexOperation, Option<PayloadRef>);
 impl Session<'_> {
     /// Positions the entry at `offset`, which has just received its first submission. Returns its
     /// new offset.
-    pub(super) fn position_write(&mut self, mut offset: usize) -> usize {
-        let Entry { position, work } = &self.entries[offset];
+    pub(super) fn position_write(&mut self, offset: usize) -> usize {
+        let (context, Entry { position, work }) =
+            (&self.registrar.context, &mut self.entries[offset]);
         let Some(arrival_time) = work.arrival_time else { return offset };
-        let delay = self.registrar.context.get_time().saturating_sub(arrival_time.earliest);
-        if work.listing == Listing::Unlisted {
-            let earlier_entries = self.entries[..offset].iter().enumerate().rev();
-            let passed_entries = earlier_entries
-                .filter(|(_, other)| other.position.shares_index(position))
-                .take_while(|(_, Entry { position, work })| {
-                    work.listing == Listing::Unlisted
-                        && !position.is_proposed
-                        && work.arrival_time.is_some_and(|other| arrival_time.precedes(&other))
-                });
-            let new_offset = passed_entries.last().map_or(offset, |(offset, _)| offset);
-            self.entries[new_offset..=offset].rotate_right(1);
-            offset = new_offset;
-            let sorting_time = match delay {
-                delay if delay < MIN_SORTED_DELAY => Duration::ZERO,
-                delay => MAX_SORTING_TIME.min(delay / DELAY_PER_SORTING_TIME),
-            };
-            self.entries[offset].position.is_sorting = true;
-            self.entries[offset].work.sorted_at = self.sorted_at.max(Instant::now() + sorting_time);
-        }
+        let (timestamp, now) = (context.clock.get_time_micros(), context.get_time());
+        let min_age = now.saturating_sub(arrival_time.latest);
+        work.arrival_timestamp = Some(timestamp.saturating_sub(min_age.as_micros() as u64));
+        let delay = now.saturating_sub(arrival_time.earliest);
+        let sorting_time = match delay {
+            delay if delay < MIN_SORTED_DELAY => Duration::ZERO,
+            delay => MAX_SORTING_TIME.min(delay / DELAY_PER_SORTING_TIME),
+        };
+        let submitter = &work.submission.as_ref().expect("it has an arrival time").submitter;
+        self.arrival_delays.record_delay(submitter, min_age);
+        let sorting_time = sorting_time.max(self.arrival_delays.get_sorting_time());
+        position.is_sorting = true;
+        work.sorted_at = self.sorted_at.max(Instant::now() + sorting_time);
+        // The log lists writes in the order in which they reached an earlier leader, and no write
+        // has passed this one while its arrival time was unknown.
+        let id = position.id;
+        let end = if work.listing == Listing::Unlisted { offset + 1 } else { self.entries.len() };
+        (offset..end).for_each(|offset| self.pass_later_writes(offset));
+        let offset = self.find_offset(id).expect("sorting removes no entry");
         if delay > MAX_CONCURRENT_INTERVAL {
             let check = self.plan_inversion_check(offset, arrival_time, delay);
             self.entries[offset].position.is_slow |= check.is_some();
             self.entries[offset].work.inversion_check = check;
         }
         offset
+    }
+
+    /// Moves the entry at `offset` before the later writes that are not yet proposed.
+    fn pass_later_writes(&mut self, offset: usize) {
+        let Entry { position, work } = &self.entries[offset];
+        let (Some(arrival_time), false) = (work.arrival_time, position.is_proposed) else { return };
+        let changes_index = position.scope == Scope::Index;
+        let passed_entries = (self.entries[..offset].iter().enumerate().rev())
+            .filter(|(_, other)| other.position.shares_index(position))
+            .take_while(|(_, Entry { position, work })| {
+                let is_reading = matches!(position.write_set, WriteSetState::Reading);
+                !(position.is_proposed || changes_index && is_reading)
+                    && work.arrival_time.is_some_and(|other| arrival_time.precedes(&other))
+            });
+        let passed_offsets = Vec::from_iter(passed_entries.map(|(offset, _)| offset));
+        for &passed_offset in &passed_offsets {
+            let Entry { position, work } = &mut self.entries[passed_offset];
+            // A prepared write owns its index, which the earlier write may need.
+            if work.has_preparation() {
+                work.stage = Stage::Unprepared;
+            }
+            // Its ids were read under a primary key that the earlier write may change.
+            if changes_index && matches!(position.write_set, WriteSetState::Read(_)) {
+                position.write_set = WriteSetState::Read(None);
+            }
+        }
+        if let Some(&new_offset) = passed_offsets.last() {
+            self.entries[new_offset..=offset].rotate_right(1);
+        }
     }
 
     fn plan_inversion_check(
@@ -120,13 +148,22 @@ impl Session<'_> {
         if *started_at > concurrent_until {
             let age = (delay - MAX_CONCURRENT_INTERVAL).as_micros() as u64;
             let since = context.clock.get_earliest_time_micros().saturating_sub(age);
+            let timestamp = context.clock.get_time_micros();
             let end_uid = tasks.front().map_or(*next_uid, |task| task.uid);
             context.consensus.read_state(|state| {
-                // An earlier leader let no conflicting write pass this one once it had listed it.
+                // Once it was listed, an earlier leader let a later write pass this one only while
+                // its submitter was silent. So only the logged arrival time can make a task later.
                 let listed_write = state.queued_writes().find(|it| it.request_id == position.id);
                 let listed_at = listed_write.map_or(u64::MAX, |write| write.queued_at);
+                let is_later = |enqueued_at, arrived_at: Option<u64>| match enqueued_at <= listed_at
+                {
+                    true => arrived_at.is_none_or(|time| time > since),
+                    false => arrived_at.is_some_and(|time| time + age > timestamp),
+                };
                 let older_tasks = list_tasks_since(state, since, end_uid, &position.index_uids);
-                task_uids.extend(older_tasks.filter(|task| task.1 <= listed_at).map(|task| task.0));
+                task_uids.extend(older_tasks.filter_map(|(uid, enqueued_at, arrived_at)| {
+                    is_later(enqueued_at, arrived_at).then_some(uid)
+                }));
             });
         }
         let follows_later_write = self.entries[..offset].iter().any(|other| {
@@ -207,30 +244,33 @@ fn may_be_later(other: Option<ArrivalTime>, arrival_time: ArrivalTime) -> bool {
     other.is_some_and(|other| arrival_time.may_precede(&other))
 }
 
-/// The uid and `enqueued_at` of each task below `end_uid` and after the time `since` that may change
-/// one of `index_uids`, newest first.
+/// The uid, `enqueued_at` and `arrived_at` of each task below `end_uid` and after the time `since`
+/// that may change one of `index_uids`, newest first.
 fn list_tasks_since(
     state: &TaskState,
     since: u64,
     end_uid: TaskUid,
     index_uids: &[String],
-) -> impl Iterator<Item = (TaskUid, u64)> {
+) -> impl Iterator<Item = (TaskUid, u64, Option<u64>)> {
     let is_listed = |index_uid: &str| index_uids.iter().any(|other| other == index_uid);
     let read_task = move |uid| match state.get_replay_tasks_from(uid).next() {
         Some(task) if task.uid == uid => {
             let mut index_uids = task.operation.iter().flat_map(IndexOperation::list_index_uids);
-            Some((uid, task.enqueued_at, index_uids.any(is_listed)))
+            Some(((uid, task.enqueued_at, task.arrived_at), index_uids.any(is_listed)))
         }
         _ => state.get_task(uid).map(|task| {
             let is_swap = task.task_type == TaskType::IndexSwap;
-            (uid, task.enqueued_at, is_swap || task.index_uid.as_deref().is_some_and(is_listed))
+            (
+                (uid, task.enqueued_at, None),
+                is_swap || task.index_uid.as_deref().is_some_and(is_listed),
+            )
         }),
     };
     (0..end_uid)
         .rev()
         .map_while(read_task)
-        .take_while(move |(_, enqueued_at, _)| *enqueued_at > since)
-        .filter_map(|(uid, enqueued_at, is_match)| is_match.then_some((uid, enqueued_at)))
+        .take_while(move |((_, enqueued_at, _), _)| *enqueued_at > since)
+        .filter_map(|(task, is_match)| is_match.then_some(task))
 }
 
 async fn has_conflict(
