@@ -14,7 +14,7 @@
 
 ## The model
 
-An independent tester found that, under cluster version 3, the versioned seeds of `equivalence.rs` copied the engine's documents and skipped the outcomes. `replay_model.rs` and `write_log.rs` now predict both, with the same seeds and workload. They keep every write, and replay those of an id in version order. A refusal passes only in a case of the manual's table "Writes that are too late".
+An independent tester found that, under cluster version 3, the versioned seeds of `equivalence.rs` copied the engine's documents and skipped the outcomes. `replay_model.rs` and `write_log.rs` now predict both, with the same seeds and workload. They keep every write, and replay those of an id in version order. `refusals.rs` decides [which refusals pass](bug-refusals-outside-the-manual.md).
 
 The first draft came from the manual alone. Its mismatches showed four rules that the manual lacked or misstated, and that it now has: changes while the setting is removed, rows that a feed leaves out, a filter with the version of a write, and writes below a filter's deletion.
 
@@ -24,7 +24,7 @@ The model takes these details from the engine, because the manual leaves them op
 - Whether two unversioned rows of one id share their `enqueuedAt`.
 - Which documents a late feed covers for `maxDeletedFraction`, and that a superseded dotted key counts as indexed.
 - That an unversioned write stays exempt from an earlier filter with a higher version, for as long as that filter matches.
-- The open bug in [the filtered feed's floor](bug-filtered-feed-floor.md). The model showed that it also drops a `PUT` between the two filters that arrives after both.
+- The open bug in [the filtered feed's floor](bug-filtered-feed-floor.md). The model showed that it also drops a `PUT` between the two filters that arrives after both: `floors::a_late_update_applies_between_two_filters_that_arrived_in_reverse_order` is expected to fail.
 
 | Mutation of the engine | First failing seed |
 | --- | --- |

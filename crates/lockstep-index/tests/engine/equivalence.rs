@@ -6,15 +6,21 @@ use std::collections::BTreeMap;
 use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
-use lockstep_types::{Digest, ENGINE_VERSION, ErrorCode, IndexEngine, TaskOutcome};
+use lockstep_types::{Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::generator::{PRICE_COUNT, TaskGenerator, VersionMode, WORDS};
 use crate::harness::{Task, TestEngine, compute_enqueued_at, list_documents, select_documents};
 use crate::model::{Model, ModelIndex};
+use crate::refusals::Refusal;
 
 const TASK_COUNT: usize = 150;
+const DEFAULT_SEED_COUNT: u64 = 40;
+
+/// By default seed, the most tasks that may fail as too late. It is 0 for the other default seeds.
+const MAX_REFUSAL_COUNTS: [(u64, usize); 9] =
+    [(5, 2), (7, 2), (8, 5), (17, 1), (22, 1), (25, 1), (26, 3), (31, 1), (38, 2)];
 
 /// The state after one task.
 struct Expectation {
@@ -113,10 +119,17 @@ fn compute_expectations(tasks: &[Task], engine_version: u32) -> Vec<Expectation>
             outcome.error.as_ref().map_or(Ok(count.unwrap_or(0) as usize), |error| Err(error.code));
         let old_model = model.clone();
         let expected = model.apply_task(task, enqueued_at);
-        if model.allows_refusal && result == Err(ErrorCode::InvalidDocumentVersion) {
+        let refusal = outcome.error.as_ref().and_then(Refusal::from_error);
+        if refusal.as_ref().is_some_and(|refusal| model.allowed_refusals.contains(refusal)) {
             model = old_model;
         } else {
-            assert_eq!(result, expected, "{:?} {}", task.operation, task.payload.trim());
+            assert_eq!(
+                result,
+                expected,
+                "{refusal:?} {:?} {}",
+                task.operation,
+                task.payload.trim()
+            );
         }
         Expectation {
             model: model.clone(),
@@ -165,6 +178,17 @@ fn assert_state(engine: &TestEngine, expectations: &[Expectation]) {
     assert_eq!(position.digest, expected.digest);
 }
 
+/// The model permits a refusal and never requires one, so this detects an engine that refuses more.
+fn assert_refusal_count(seed: u64, expectations: &[Expectation]) {
+    let errors = expectations.iter().filter_map(|expected| expected.outcome.error.as_ref());
+    let refusals = Vec::from_iter(errors.filter_map(Refusal::from_error));
+    let max_count = BTreeMap::from(MAX_REFUSAL_COUNTS).get(&seed).copied().unwrap_or(0);
+    assert!(
+        seed >= DEFAULT_SEED_COUNT || refusals.len() <= max_count,
+        "seed {seed} has more than {max_count} refusals: {refusals:?}"
+    );
+}
+
 fn run_seed(seed: u64, engine_version: u32) {
     println!("seed {seed}");
     let random = &mut StdRng::seed_from_u64(seed);
@@ -172,6 +196,7 @@ fn run_seed(seed: u64, engine_version: u32) {
     let mut generator = TaskGenerator { random, mode, task_uid: 0 };
     let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generator.generate_task()));
     let expectations = compute_expectations(&tasks, engine_version);
+    assert_refusal_count(seed, &expectations);
     let mut engine = TestEngine::with_options(EngineOptions {
         indexing_thread_count: random.random_range(1..4),
         merges_in_background: seed.is_multiple_of(4),
@@ -219,8 +244,8 @@ fn run_seed(seed: u64, engine_version: u32) {
 
 /// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
 fn run_seeds(engine_version: u32) {
-    let seed_count =
-        std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    let seed_count = std::env::var("LOCKSTEP_TEST_SEED_COUNT")
+        .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     (0..seed_count).for_each(|seed| run_seed(seed, engine_version));
 }
 

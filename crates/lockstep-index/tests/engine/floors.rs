@@ -310,6 +310,72 @@ fn a_late_filter_restores_the_update_that_a_newer_filter_removed() {
     );
 }
 
+/// Like the previous test, but the update arrives after both filters.
+#[test]
+#[should_panic(expected = "the update is skipped as outdated")]
+fn a_late_update_applies_between_two_filters_that_arrived_in_reverse_order() {
+    let update = json!({ "id": 1, "price": 9, "v": 3 });
+    let older_filter = Task::delete_by_filter("supplier EXISTS").with_version(2);
+    let newer_filter = Task::delete_by_filter("supplier = north").with_version(4);
+    let apply_update = |filters: [&Task; 2]| {
+        let engine = create_engine();
+        apply_tasks(&engine, [replace_row(1, "north", 1)]);
+        let tasks = filters.into_iter().cloned().chain([Task::update_documents(&update)]);
+        let errors =
+            Vec::from_iter(tasks.filter_map(|task| get_error_code(engine.apply_task(task))));
+        (errors, list_values(&engine))
+    };
+    assert_eq!(apply_update([&older_filter, &newer_filter]), (vec![], json!([update])));
+    let (errors, documents) = apply_update([&newer_filter, &older_filter]);
+    assert!(
+        errors == [ErrorCode::InvalidDocumentVersion] || documents == json!([update]),
+        "the update is skipped as outdated"
+    );
+}
+
+/// The filter matches before and after the update of its version, so `docs/documents.md` allows no
+/// refusal. The index does not keep which of the two arrived first, and so whether `price` remains.
+#[test]
+#[should_panic(expected = "the late write is refused")]
+fn a_late_write_applies_below_a_tie_that_does_not_decide_the_match() {
+    let engine = create_engine();
+    apply_tasks(
+        &engine,
+        [
+            Task::update_documents(json!({ "id": 1, "price": 9, "v": 4 })),
+            Task::delete_by_filter("supplier = north").with_version(4),
+        ],
+    );
+    let error_code = get_error_code(engine.apply_task(replace_row(1, "north", 1)));
+    assert_ne!(error_code, Some(ErrorCode::InvalidDocumentVersion), "the late write is refused");
+    assert_eq!((error_code, list_values(&engine)), (None, json!([])));
+}
+
+/// No write lies between the late `POST` and the filter, so `docs/documents.md` allows no refusal.
+/// The index does not know when `price` was written before it became filterable.
+#[test]
+#[should_panic(expected = "the late write is refused")]
+fn a_late_replacement_applies_below_a_filter_after_another_field_became_filterable() {
+    let move_part = |attributes: Value| {
+        let engine = create_engine();
+        apply_tasks(
+            &engine,
+            [
+                replace_row(1, "north", 1),
+                Task::update_documents(json!({ "id": 1, "price": 9, "v": 6 })),
+                Task::update_settings(json!({ "filterableAttributes": attributes })),
+                Task::delete_by_filter("supplier = north").with_version(4),
+            ],
+        );
+        (get_error_code(engine.apply_task(replace_row(1, "south", 2))), list_values(&engine))
+    };
+    let expected = json!([{ "id": 1, "supplier": "south", "name": "rotor", "price": 9, "v": 6 }]);
+    assert_eq!(move_part(json!(["supplier"])), (None, expected.clone()));
+    let (error_code, documents) = move_part(json!(["supplier", "price"]));
+    assert_ne!(error_code, Some(ErrorCode::InvalidDocumentVersion), "the late write is refused");
+    assert_eq!((error_code, documents), (None, expected));
+}
+
 #[test]
 fn a_late_deletion_keeps_the_position_of_a_dotted_key() {
     let engine = create_engine();

@@ -11,6 +11,7 @@ mod large_documents;
 mod model;
 mod operations;
 mod recovery;
+mod refusals;
 mod replay_model;
 mod settings;
 mod substring_filters;

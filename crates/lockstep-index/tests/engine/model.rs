@@ -8,6 +8,7 @@ use serde_json::{Map, Value, json};
 
 use crate::generator::PADDING_BYTES;
 use crate::harness::Task;
+use crate::refusals::Refusal;
 use crate::write_log::WriteLog;
 
 pub const VERSION_ATTRIBUTE: &str = "version";
@@ -339,8 +340,8 @@ impl ModelIndex {
 pub struct Model {
     pub indexes: BTreeMap<String, ModelIndex>,
     pub engine_version: u32,
-    /// Whether the manual lets the last task fail as too late.
-    pub allows_refusal: bool,
+    /// The errors with which the manual lets the last task fail as too late.
+    pub allowed_refusals: BTreeSet<Refusal>,
 }
 
 impl Model {
@@ -348,7 +349,7 @@ impl Model {
     pub fn apply_task(&mut self, task: &Task, enqueued_at: u64) -> Result<usize, ErrorCode> {
         use IndexOperation::*;
         let payload: Value = serde_json::from_str(&task.payload).unwrap();
-        self.allows_refusal = false;
+        self.allowed_refusals.clear();
         if let SwapIndexes { swaps } = &task.operation {
             let (left_uid, right_uid) = swaps[0].indexes.clone();
             let get_index = |uid| self.indexes.get(uid).cloned().ok_or(ErrorCode::IndexNotFound);
@@ -366,7 +367,7 @@ impl Model {
             2 => index.apply_operation(&task.operation, &payload, enqueued_at as i64),
             _ => index.apply_in_version_order(&task.operation, &payload, enqueued_at as i64),
         };
-        self.allows_refusal = index.log.allows_refusal;
+        self.allowed_refusals = std::mem::take(&mut index.log.allowed_refusals);
         let count = result?;
         match task.operation {
             DeleteIndex { .. } => self.indexes.remove(uid),

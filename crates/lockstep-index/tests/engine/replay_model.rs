@@ -7,6 +7,7 @@ use lockstep_types::{ErrorCode, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
 use crate::model::{LOWEST, ModelIndex, VERSION_ATTRIBUTE, Version, get_id, parse_version};
+use crate::refusals::Refusal;
 use crate::write_log::{Effect, Rank, WriteLog};
 
 impl ModelIndex {
@@ -50,26 +51,23 @@ impl ModelIndex {
             self.log.add_exemptions(id, (version, rank.1 + 1));
             return rank;
         };
-        self.log.allows_refusal |= self.log.changes_deleted_value(id, version, &effect);
-        let rank = self.log.append_write(Some(id), version, effect);
+        if self.log.changes_deleted_value(id, version, &effect) {
+            self.log.allowed_refusals.insert(Refusal::DeletedValue(id.to_owned()));
+        }
+        let rank = self.log.append_write(Some(id), version, effect.clone());
         self.log.drop_unused_exemptions(id);
-        self.log.allows_refusal |=
-            self.log.is_too_late(id, version) || self.log.precedes_tie(id, version);
+        if self.log.is_write_too_late(id, version, &effect) {
+            self.log.allowed_refusals.insert(Refusal::NewerFilter(id.to_owned()));
+        }
         self.log.record_filtered_deletions(id);
         rank
     }
 
-    /// Stores the replay of `id`. Its keys are in the order of `keys`. `first_arrival` is the
-    /// arrival index of the task's first write.
-    fn store_replay(&mut self, id: &str, keys: Vec<String>, first_arrival: usize) {
+    /// Stores the replay of `id`. Its keys are in the order of `keys`.
+    fn store_replay(&mut self, id: &str, keys: Vec<String>) {
         self.log.record_filtered_deletions(id);
         let replay = self.log.replay_writes(id);
         let position = self.find_position(id);
-        let old = position.map_or(json!({}), |position| self.documents[position].clone());
-        self.log.allows_refusal |= replay
-            .fields
-            .iter()
-            .any(|(key, (value, rank))| rank.1 < first_arrival && old.get(key) != Some(value));
         let is_deleted = |floor: &Rank| {
             let is_unfiltered = |(rank, effect): &(Rank, Effect)| {
                 rank == floor && matches!(effect, Effect::Filter { filter: None, .. })
@@ -110,7 +108,6 @@ impl ModelIndex {
         effect: Effect,
         version: Option<Version>,
         time: i64,
-        first_arrival: usize,
     ) -> Result<usize, ErrorCode> {
         let Effect::Filter { filter, named_ids, method } = &effect else { unreachable!() };
         let mut matching_ids = self.list_matching_ids(filter.as_deref())?;
@@ -135,7 +132,9 @@ impl ModelIndex {
             for (id, old) in ids.iter().zip(old_replays) {
                 if is_versioned {
                     self.log.keep_deletion(id, &old);
-                    self.log.allows_refusal |= self.log.is_too_late(id, version);
+                    if !named_ids.contains(id) && self.find_position(id).is_some() {
+                        self.log.allow_filter_refusals(id, version, filter.as_deref(), &old);
+                    }
                 } else if self.find_position(id).is_some() && !matching_ids.contains(id) {
                     self.log.exemptions.entry(id.clone()).or_default().insert(rank);
                     self.log.drop_unused_exemptions(id);
@@ -144,7 +143,7 @@ impl ModelIndex {
         }
         let old_documents = self.documents.clone();
         for id in &ids {
-            self.store_replay(id, self.list_keys(id), first_arrival);
+            self.store_replay(id, self.list_keys(id));
         }
         Ok(old_documents.iter().filter(|old| !self.documents.contains(old)).count())
     }
@@ -194,7 +193,7 @@ impl ModelIndex {
         ids.retain(|id| seen.insert(id.clone()));
 
         self.log.has_shared_time |= full_feed.is_some();
-        let (first_arrival, mut indexed_count) = (self.log.arrival_count + 1, 0);
+        let mut indexed_count = 0;
         ids.retain(|id| !skip_creation || self.find_position(id).is_some());
         for id in &ids {
             let writes =
@@ -229,13 +228,13 @@ impl ModelIndex {
                 };
                 keys.retain(|key| replay.fields.contains_key(key));
             }
-            self.store_replay(id, keys, first_arrival);
+            self.store_replay(id, keys);
             indexed_count += usize::from(is_applied);
         }
 
         let Some(feed) = full_feed else { return Ok(indexed_count) };
         let effect = Effect::Filter { filter, named_ids: ids, method: Some(method) };
-        let deleted_count = self.log_filter(effect, version, time, first_arrival)?;
+        let deleted_count = self.log_filter(effect, version, time)?;
         if deleted_count * 1_000_000 > covered_count * feed.max_deleted_millionths as usize {
             return Err(ErrorCode::MaxDeletedFractionExceeded);
         }
@@ -243,6 +242,11 @@ impl ModelIndex {
     }
 
     fn update_settings(&mut self, patch: &Value) {
+        let mut attributes = patch["filterableAttributes"].as_array().into_iter().flatten();
+        if attributes.any(|name| !self.has_setting("filterableAttributes", name.as_str().unwrap()))
+        {
+            self.log.last_column_start = self.log.arrival_count;
+        }
         for (name, value) in patch.as_object().unwrap() {
             self.settings[name] = value.clone();
         }
@@ -282,7 +286,6 @@ impl ModelIndex {
             && !matches!(operation, UpdateSettings { .. } | DeleteAllDocuments { .. })
         {
             let ids = std::mem::replace(&mut self.log, old.log.clone()).writes.into_keys();
-            self.log.allows_refusal = false;
             for id in ids {
                 let before = old.find_position(&id).map(|position| &old.documents[position]);
                 let after = self.find_position(&id).map(|position| &self.documents[position]);
@@ -302,12 +305,11 @@ impl ModelIndex {
         time: i64,
     ) -> Result<usize, ErrorCode> {
         use IndexOperation::*;
-        self.log.allows_refusal = false;
         if operation.get_version().is_some() && !self.is_versioned() {
             return Err(ErrorCode::InvalidDocumentVersion);
         }
         let version = self.read_version(&json!(operation.get_version()));
-        let (old_documents, first_arrival) = (self.documents.clone(), self.log.arrival_count + 1);
+        let old_documents = self.documents.clone();
         match operation {
             WriteDocuments { .. } => {
                 return self.log_rows(payload.as_array().unwrap(), operation, version, time);
@@ -315,13 +317,13 @@ impl ModelIndex {
             DeleteDocumentsById { .. } => {
                 for id in BTreeSet::from_iter(payload.as_array().unwrap().iter().map(get_id)) {
                     self.log_write(&id, version, time, Effect::Deletion);
-                    self.store_replay(&id, self.list_keys(&id), first_arrival);
+                    self.store_replay(&id, self.list_keys(&id));
                 }
             }
             DeleteDocumentsByFilter { .. } => {
                 let filter = payload.as_str().map(str::to_owned);
                 let effect = Effect::Filter { filter, named_ids: Vec::new(), method: None };
-                self.log_filter(effect, version, time, first_arrival)?;
+                self.log_filter(effect, version, time)?;
             }
             DeleteAllDocuments { .. } | DeleteIndex { .. } => self.delete_all_documents(),
             UpdateSettings { .. } => self.update_settings(payload),

@@ -6,6 +6,7 @@ use lockstep_types::WriteMethod;
 use serde_json::{Value, json};
 
 use crate::model::{LOWEST, VERSION_ATTRIBUTE, Version, matches_filter, parse_version};
+use crate::refusals::Refusal;
 
 /// A version, and the arrival index that orders equal versions.
 pub type Rank = (Version, usize);
@@ -97,6 +98,8 @@ pub struct WriteLog {
     pub arrival_count: usize,
     /// `arrival_count` when `price` became filterable, if it is.
     pub history_start: Option<usize>,
+    /// `arrival_count` when an attribute last became filterable.
+    pub last_column_start: usize,
     pub writes: BTreeMap<String, Vec<(Rank, Effect)>>,
     pub filters: Vec<(Rank, Effect)>,
     /// By id, the filters that would override an unversioned write which arrived after them.
@@ -104,14 +107,14 @@ pub struct WriteLog {
     /// The writes that had an effect on each id when it was last deleted.
     pub deleted_writes: BTreeMap<String, Vec<(Rank, Effect)>>,
     /// By id, the version and the filter of each task that has deleted its document.
-    filtered_deletions: BTreeMap<String, BTreeSet<(Version, String)>>,
+    pub filtered_deletions: BTreeMap<String, BTreeSet<(Version, String)>>,
     /// The last unversioned write.
     pub unversioned_rank: Option<Rank>,
     /// Whether two unversioned rows of one id both take `enqueuedAt`, as in a feed or a large payload. Otherwise
     /// the second is just above the first. Only a write at exactly that time shows the difference.
     pub has_shared_time: bool,
-    /// Whether the manual lets the last task fail as too late.
-    pub allows_refusal: bool,
+    /// The errors with which the manual lets the last task fail as too late.
+    pub allowed_refusals: BTreeSet<Refusal>,
 }
 
 impl WriteLog {
@@ -199,24 +202,6 @@ impl WriteLog {
         self.filtered_deletions.entry(id.to_owned()).or_default().extend(deletions);
     }
 
-    /// Whether a write may fail because it changes the price by which a newer filter has deleted `id`.
-    pub fn changes_deleted_value(&self, id: &str, version: Version, effect: &Effect) -> bool {
-        let mut deletions = self.filtered_deletions.get(id).into_iter().flatten();
-        deletions.any(|(end, filter)| {
-            let precedes_write = self.list_writes(id).iter().any(|((other, _), effect)| {
-                version < *other
-                    && other <= end
-                    && !matches!(effect, Effect::Filter { filter: Some(_), .. })
-            });
-            version < *end
-                && match effect {
-                    Effect::Row(_, row) if matches_filter(row, Some(filter)) => false,
-                    Effect::Row(WriteMethod::Update, row) => row.get("price").is_some(),
-                    _ => precedes_write,
-                }
-        })
-    }
-
     /// The known issue of `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed`:
     /// a late filter does not lower the floor that a newer one has set.
     pub fn keep_deletion(&mut self, id: &str, old: &Replay) {
@@ -226,40 +211,5 @@ impl WriteLog {
         {
             self.writes.get_mut(id).unwrap().push((floor, Effect::Deletion));
         }
-    }
-
-    /// Whether a filter above `version` has the version of a write of `id` that it does not name.
-    pub fn precedes_tie(&self, id: &str, version: Version) -> bool {
-        self.filters.iter().any(|((tied, _), effect)| {
-            *tied > version
-                && matches!(effect, Effect::Filter { filter: Some(_), named_ids, .. } if !named_ids.iter().any(|named| named == id))
-                && self.writes[id].iter().any(|((other, _), effect)| other == tied && matches!(effect, Effect::Row(..)))
-        })
-    }
-
-    /// The table "Writes that are too late", for a task at `version` that concerns `id`.
-    pub fn is_too_late(&self, id: &str, version: Version) -> bool {
-        let mut newer = self.list_writes(id);
-        newer.retain(|(rank, _)| rank.0 >= version);
-        let Some(((filter_version, _), _)) = newer
-            .iter()
-            .find(|(_, effect)| matches!(effect, Effect::Filter { filter: Some(_), .. }))
-        else {
-            return false;
-        };
-        let price_writes = Vec::from_iter(newer.iter().filter(|(rank, effect)| {
-            rank.0 >= *filter_version
-                && matches!(effect, Effect::Row(_, row) if row.get("price").is_some())
-        }));
-        let naming_feeds = newer.iter().filter(|(_, effect)| {
-            matches!(effect, Effect::Filter { filter: Some(_), named_ids, method: Some(WriteMethod::Update) }
-                if named_ids.iter().any(|named| named == id))
-        });
-        price_writes.len() > 2
-            || price_writes
-                .iter()
-                .any(|(rank, _)| self.history_start.is_none_or(|start| rank.1 <= start))
-            || naming_feeds.count() > 8
-            || newer.iter().filter(|(_, effect)| matches!(effect, Effect::Row(..))).count() > 8
     }
 }
