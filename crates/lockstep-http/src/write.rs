@@ -84,10 +84,12 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
         last_byte_time: request.body.watch_last_byte_time(),
         ..Default::default()
     };
+    // A task that an undo repeats shares its idempotency key with the nodes' attempts at it.
+    let key_uid = request.credential.get_key_uid().filter(|_| task.original_enqueued_at.is_none());
     let task = TaskRequest {
         custom_metadata,
         idempotency_key,
-        authorizing_key_uid: request.credential.get_key_uid().map(str::to_owned),
+        authorizing_key_uid: key_uid.map(str::to_owned),
         client,
         ..task
     };

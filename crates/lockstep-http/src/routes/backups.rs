@@ -159,6 +159,20 @@ pub(super) async fn restore_task(api: &Api, request: &mut Request, _: &Access) -
     if !redirect_operation(&mut operation, &request.index_uid) {
         return Err(build_error());
     }
+    let needs_payload = matches!(
+        operation,
+        IndexOperation::WriteDocuments { .. }
+            | IndexOperation::DeleteDocumentsById { .. }
+            | IndexOperation::DeleteDocumentsByFilter { .. }
+            | IndexOperation::RestoreVersions { .. }
+            | IndexOperation::UpdateSettings { .. }
+    );
+    if has_payload != needs_payload {
+        return Err(api_error!(
+            ErrorCode::BadRequest,
+            "`hasPayload` must be {needs_payload} for this operation."
+        ));
+    }
     let task = TaskRequest::new(TaskOperation::Index(operation));
     let task = TaskRequest { original_enqueued_at: Some(enqueued_at), ..task };
     let max_bytes = api.config.max_payload_bytes.max(MAX_RESTORED_BODY_BYTES);

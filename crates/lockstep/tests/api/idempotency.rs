@@ -58,3 +58,34 @@ async fn retry_of_a_settings_change_is_not_validated_against_later_settings() ->
     assert_eq!(client.list_all("/tasks").await?.len(), 2);
     Ok(())
 }
+
+async fn repeat_deletion(client: &Client, has_payload: bool) -> Result<Response> {
+    let operation = json!({"Index": {"DeleteDocumentsById": {"index_uid": "parts"}}});
+    let task = json!({"operation": operation, "enqueuedAt": 1, "hasPayload": has_payload});
+    let query = reqwest::Url::parse_with_params("http://node", [("task", task.to_string())])?;
+    let path = format!("/cluster/restore-task/parts?{}", query.query().unwrap_or_default());
+    let request = client.build_request(Method::POST, &path).header("Idempotency-Key", "copy 7");
+    let request = request.header("Content-Type", "application/octet-stream").body("[1]");
+    Ok(Response::receive(request).await?)
+}
+
+/// Nodes repeat tasks in the key space of the master key.
+#[tokio::test]
+async fn a_task_that_an_undo_repeats_has_one_idempotency_key_for_all_api_keys() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    let uid = load_parts(&master).await? + 1;
+    let key = create_key(&master, &["*"], &["*"]).await?;
+    for client in [&master, &replace_credential(&master, key["key"].as_str())?] {
+        assert_eq!(repeat_deletion(client, true).await?.into_success()?["taskUid"], uid);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeated_task_without_its_payload_is_refused() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    let response = repeat_deletion(&master, false).await?;
+    assert_error(&response, 400, "bad_request");
+    assert!(response.body.to_string().contains("hasPayload"), "{}", response.body);
+    Ok(())
+}
