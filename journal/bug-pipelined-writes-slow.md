@@ -18,3 +18,7 @@ One that has waited over 2 s keeps its age.
 **Cost.** In the same runs, the median acknowledgement of sequential writes on three nodes took
 4.4-4.8 ms through the leader, against 3.8-4.4, and 4.7-5.0 ms through a follower, against 4.4-5.3.
 That covers the confirmation's round trip and the second fsync of each log append.
+
+**Second round.** The limit of 2 s made the arrival time of a long pipeline jump back behind its own
+predecessors: an independent model tester got 503 for 178 of 800 price changes. The limit now applies
+to the duration of one request, and the requests behind a longer one share its arrival time.

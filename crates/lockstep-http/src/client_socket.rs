@@ -13,8 +13,8 @@ const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 /// would swap requests that are less far apart.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
-/// A pipelined request that has waited longer keeps its age, since the node may have been paused.
-const MAX_PIPELINE_WAIT: Duration = Duration::from_secs(2);
+/// The node may have been paused during a longer request, so those pipelined behind it keep its age.
+const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClientSocket {
@@ -23,7 +23,7 @@ pub(crate) struct ClientSocket {
     accepted_at: Instant,
     /// How long the first bytes had waited by then.
     accept_delay: Duration,
-    /// When the previous request of the connection ended.
+    /// When the last request of at most `MAX_REQUEST_DURATION` ended.
     responded_at: Option<Instant>,
 }
 
@@ -34,13 +34,15 @@ impl ClientSocket {
     }
 
     pub(crate) fn record_response(&mut self) {
-        self.responded_at = Some(Instant::now());
+        if self.get_arrival_time().elapsed() <= MAX_REQUEST_DURATION {
+            self.responded_at = Some(Instant::now());
+        }
     }
 
     /// When the current request reached this machine, or had its turn if it was pipelined.
     pub(crate) fn get_arrival_time(&self) -> Instant {
         let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
-        if let Some(responded_at) = self.responded_at.filter(|_| age <= MAX_PIPELINE_WAIT) {
+        if let Some(responded_at) = self.responded_at {
             age = age.min(responded_at.elapsed());
         }
         if age <= MAX_TICK_DURATION {
@@ -101,11 +103,17 @@ mod tests {
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (server, _) = listener.accept().unwrap();
         let mut socket = ClientSocket::new(server.as_raw_fd());
-        client.write_all(b"two requests").unwrap();
-        std::thread::sleep(Duration::from_millis(200));
-        let responded_at = Instant::now();
-        assert!(socket.get_arrival_time() < responded_at);
+        client.write_all(b"many requests").unwrap();
+        // The pipeline as a whole lasts longer than one request may.
+        for _ in 0..25 {
+            std::thread::sleep(MAX_REQUEST_DURATION / 20);
+            let responded_at = Instant::now();
+            assert!(socket.get_arrival_time() < responded_at);
+            socket.record_response();
+            assert!(socket.get_arrival_time() >= responded_at);
+        }
+        std::thread::sleep(MAX_REQUEST_DURATION);
         socket.record_response();
-        assert!(socket.get_arrival_time() >= responded_at);
+        assert!(socket.get_arrival_time().elapsed() >= MAX_REQUEST_DURATION);
     }
 }
