@@ -15,3 +15,8 @@ stores again.
 
 **Cost.** One hash of each 4 KiB page that a commit writes, and a map entry for each page of both
 files. Not measured.
+
+**Second round.** Seeds 16, 1081 and 2433 of 3,000 then ended without a majority. The simulator had
+counted a host as recovered while the flipped bit still lay in its log, and damaged more disks. The
+host lost that log at its next start, so the run left the fault model. Such a host now counts as
+damaged until it has restarted and recovered. A running node finds the flip only if it reads that page.

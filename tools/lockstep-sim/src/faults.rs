@@ -294,6 +294,7 @@ impl FaultInjector {
                 }
                 let path = host.disk.lock_image().flip_bit(directory, random)?;
                 tracing::info!(path, "bit flipped");
+                host.has_latent_log_damage |= directory == RAFT_DIRECTORY && host.process.is_some();
             }
             _ => {
                 let wrong_content = compute_hash(&random.generate_u64().to_le_bytes());
@@ -327,7 +328,11 @@ impl FaultInjector {
 
     fn update_damage_records(&mut self, simulation: &mut Simulation) {
         for host in &mut simulation.hosts {
-            if host.damaged_at_index.is_some() && has_recovered(&simulation.checker.lock(), host) {
+            if host.has_latent_log_damage {
+                host.damaged_at_index = Some(simulation.checker.lock().get_committed_index());
+            } else if host.damaged_at_index.is_some()
+                && has_recovered(&simulation.checker.lock(), host)
+            {
                 tracing::info!(host = host.config.name, "host has recovered");
                 host.damaged_at_index = None;
                 self.rolled_back_indexes.remove(&host.index);

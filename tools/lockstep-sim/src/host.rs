@@ -36,6 +36,8 @@ pub struct Host {
     pub damaged_at_index: Option<u64>,
     /// Whether the host ever lost data. It then counts toward every durability majority.
     pub was_damaged: bool,
+    /// Whether a bit has flipped in the log of the running process, which its next start may find.
+    pub has_latent_log_damage: bool,
     /// The fault with which the index of the next process starts.
     pub index_fault: Option<IndexFault>,
 }
@@ -85,6 +87,7 @@ impl Host {
             is_leaving: false,
             damaged_at_index: None,
             was_damaged: false,
+            has_latent_log_damage: false,
             index_fault: None,
         }
     }
@@ -131,6 +134,7 @@ impl Host {
         tracing::info!(host = self.config.name, ?outage, "process stops");
         self.disk = self.disk.detach_process();
         self.drop_process();
+        self.has_latent_log_damage = false;
         if outage.loses_power {
             self.disk.lock_image().lose_power(random);
             self.clock.reset_boot_time();
