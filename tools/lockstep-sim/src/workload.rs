@@ -151,6 +151,7 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
         random.sample_millis(if random.sample_bool(0.05) { 0..100 } else { 60_000..60_001 });
     let disk = host.disk.clone();
     host.spawn_operation(|node| async move {
+        checker.lock().record_arrival(write_id);
         let result = tokio::time::timeout(timeout, node.submit_task(request, body, || None)).await;
         if let Ok(result) = result
             && !disk.has_crashed()

@@ -1,6 +1,6 @@
 //! The write queue: no write passes a conflicting one that was listed before it was sent, and a
-//! closed request is never registered. A write whose reservation was closed may be registered under
-//! a new request id, unless a conflicting write has passed it.
+//! closed write is never registered. Only the write of a closed reservation may be registered under
+//! a new request id, unless a conflicting write that arrived later is registered before it.
 
 use std::collections::BTreeMap;
 
@@ -8,12 +8,19 @@ use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
 
 use super::Checker;
 
+#[derive(Clone, Copy)]
+struct ListedRequest {
+    write_id: usize,
+    /// The count of writes sent when the request was first listed.
+    sent_count: usize,
+    is_reservation: bool,
+}
+
 #[derive(Default)]
 pub(super) struct QueueHistory {
-    /// The write id of each listed request, and the count of writes sent when it was first listed.
-    listed: BTreeMap<RequestId, (usize, usize)>,
-    /// The same for the closed requests of writes without an idempotency key.
-    closed: BTreeMap<RequestId, (usize, usize)>,
+    listed: BTreeMap<RequestId, ListedRequest>,
+    /// The closed requests of writes without an idempotency key.
+    closed: BTreeMap<RequestId, ListedRequest>,
 }
 
 fn parse_write_id(custom_metadata: Option<&str>) -> usize {
@@ -35,16 +42,22 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
     );
     let (mut passed_count, mut resubmitted_count) = (0, 0);
     for (offset, &write_id) in new_ids.iter().enumerate() {
-        for (request_id, &(_, sent_count)) in
-            history.closed.iter().filter(|(_, (id, _))| *id == write_id)
-        {
+        // A request may be closed in the same state that registers its write under a new id.
+        let replaced = history.listed.iter().filter(|(request_id, request)| {
+            request.write_id == write_id
+                && !writes.has_key(write_id)
+                && !is_request_registered(state, **request_id)
+        });
+        let closed = history.closed.iter().filter(|(_, request)| request.write_id == write_id);
+        for (request_id, request) in closed.chain(replaced) {
             assert!(
-                !is_request_registered(state, *request_id),
+                request.is_reservation && !is_request_registered(state, *request_id),
                 "R3: closed write {write_id} is registered"
             );
-            let later_id = (sent_count..writes.count_writes()).find(|id| {
+            let later_id = (0..writes.count_writes()).find(|id| {
                 writes.is_registered(*id)
                     && !new_ids[offset..].contains(id)
+                    && writes.precedes_write(write_id, *id)
                     && writes.is_conflict(write_id, *id)
             });
             assert_eq!(
@@ -53,7 +66,8 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             );
             resubmitted_count += 1;
         }
-        for (request_id, &(listed_id, sent_count)) in &history.listed {
+        for (request_id, &ListedRequest { write_id: listed_id, sent_count, .. }) in &history.listed
+        {
             let is_passed = write_id >= sent_count
                 && (state.is_write_queued(*request_id)
                     || (!writes.has_key(listed_id) && new_ids[offset..].contains(&listed_id)));
@@ -65,15 +79,116 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         }
     }
     let dequeued = history.listed.extract_if(.., |id, _| !state.is_write_queued(*id));
-    let closed = Vec::from_iter(dequeued.filter(|(request_id, (write_id, _))| {
-        !writes.has_key(*write_id) && !is_request_registered(state, *request_id)
+    let closed = Vec::from_iter(dequeued.filter(|(request_id, request)| {
+        !writes.has_key(request.write_id) && !is_request_registered(state, *request_id)
     }));
     history.closed.extend(closed.iter().copied());
     for write in state.queued_writes() {
         let write_id = parse_write_id(write.custom_metadata.as_deref());
-        history.listed.entry(write.request_id).or_insert((write_id, writes.count_writes()));
+        history.listed.entry(write.request_id).or_insert(ListedRequest {
+            write_id,
+            sent_count: writes.count_writes(),
+            is_reservation: writes.is_reservation(write_id, write.payload_bytes),
+        });
     }
     closed.iter().for_each(|_| checker.count_event("queued writes closed"));
     (0..resubmitted_count).for_each(|_| checker.count_event("closed reservations resubmitted"));
     (0..passed_count).for_each(|_| checker.count_event("queued writes passed"));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_cluster::TaskRequest;
+    use lockstep_tasks::{Command, LogPosition, QueuedWrite, RegisterTask, Reply, TaskOperation};
+    use lockstep_types::IndexOperation;
+
+    use super::*;
+    use crate::checker::Write;
+
+    const BODY: &str = "body";
+    const CLOSED_REQUEST_ID: RequestId = 1;
+
+    /// Write 0 arrives, is listed with `payload_bytes`, is closed, and is registered as `request_id`.
+    /// A conflicting write arrives `conflict_delay_millis` after it, before the listing, and is
+    /// registered first. The checker sees the closure separately if `is_closure_observed`.
+    fn check_resubmission(
+        payload_bytes: usize,
+        request_id: RequestId,
+        conflict_delay_millis: u64,
+        is_closure_observed: bool,
+    ) {
+        let (mut checker, mut state) = (Checker::default(), TaskState::default());
+        let operation =
+            TaskOperation::Index(IndexOperation::DeleteAllDocuments { index_uid: "parts".into() });
+        for millis in [0, conflict_delay_millis] {
+            let write = Write::new(TaskRequest::new(operation.clone()), Some(BODY.into()));
+            let write_id = checker.writes.add_write(|_| write);
+            checker.now = Duration::from_millis(millis);
+            checker.record_arrival(write_id);
+        }
+        let build_registration = |write_id: usize, id: RequestId| {
+            let key =
+                IdempotencyKey { key: id.to_le_bytes(), request_hash: [0; 16], is_generated: true };
+            // Without `request_id`, the state machine accepts a closed request.
+            Command::RegisterTask(Box::new(RegisterTask {
+                custom_metadata: Some(write_id.to_string()),
+                ..RegisterTask::new(operation.clone(), key)
+            }))
+        };
+        let listing = Command::QueueWrite(Box::new(QueuedWrite {
+            request_id: CLOSED_REQUEST_ID,
+            index_uids: vec!["parts".into()],
+            task_type: operation.task_type(),
+            payload_bytes: payload_bytes as u64,
+            custom_metadata: Some("0".into()),
+            submitter: "n1".into(),
+            queued_at: 0,
+        }));
+        let commands = [
+            (listing, true),
+            (Command::CloseWrites { request_ids: vec![CLOSED_REQUEST_ID] }, is_closure_observed),
+            (build_registration(1, 100), is_closure_observed),
+            (build_registration(0, request_id), true),
+        ];
+        for (index, (command, is_observed)) in (1..).zip(commands) {
+            let position = LogPosition { term: 1, index };
+            let reply = state.apply(position, command);
+            assert!(!matches!(reply, Reply::Rejected(_)), "{reply:?}");
+            if is_observed {
+                checker.check_task_state(position, &state);
+            }
+        }
+        assert_eq!(checker.counters["closed reservations resubmitted"], 1);
+    }
+
+    #[test]
+    fn reservation_may_follow_a_simultaneous_write() {
+        check_resubmission(0, 2, 25, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "closed write 0 follows a later conflicting write")]
+    fn detects_reverted_write_that_arrived_before_the_listing() {
+        check_resubmission(0, 2, 26, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "closed write 0 follows a later conflicting write")]
+    fn detects_reverted_write_in_the_state_of_the_closure() {
+        check_resubmission(0, 2, 26, false);
+    }
+
+    #[test]
+    #[should_panic(expected = "closed write 0 is registered")]
+    fn detects_closed_write_under_a_new_id() {
+        check_resubmission(BODY.len(), 2, 0, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "closed write 0 is registered")]
+    fn detects_closed_reservation_under_its_own_id() {
+        check_resubmission(0, CLOSED_REQUEST_ID, 0, true);
+    }
 }

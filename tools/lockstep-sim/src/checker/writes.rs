@@ -12,6 +12,9 @@ use super::tasks::ExpectedTask;
 use crate::engine::{compute_hash, parse_document_id};
 use crate::environment::SeededRandom;
 
+/// Arrivals at most this far apart are simultaneous (docs/api.md).
+const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);
+
 /// One logical write. With an idempotency key it may be attempted several times.
 pub struct Write {
     request: TaskRequest,
@@ -22,6 +25,8 @@ pub struct Write {
     unrefused_attempt_count: u32,
     acknowledgement: Option<TaskSummary>,
     registered_uid: Option<TaskUid>,
+    /// When a node began to handle the first attempt. Scenarios do not record it.
+    arrived_at: Option<Duration>,
 }
 
 impl Write {
@@ -33,6 +38,7 @@ impl Write {
             unrefused_attempt_count: 0,
             acknowledgement: None,
             registered_uid: None,
+            arrived_at: None,
         }
     }
 }
@@ -69,6 +75,22 @@ impl WriteHistory {
 
     pub(super) fn is_registered(&self, write_id: usize) -> bool {
         self.writes[write_id].registered_uid.is_some()
+    }
+
+    /// Whether `other_id` arrived over [`MAX_CONCURRENT_INTERVAL`] after `write_id`. Without both
+    /// arrival times, whether it was sent later.
+    pub(super) fn precedes_write(&self, write_id: usize, other_id: usize) -> bool {
+        match self.writes[write_id].arrived_at.zip(self.writes[other_id].arrived_at) {
+            Some((time, other_time)) => other_time > time + MAX_CONCURRENT_INTERVAL,
+            None => other_id > write_id,
+        }
+    }
+
+    /// Whether a queue entry with `payload_bytes` was listed before the body of `write_id` was
+    /// staged. Simulated clients declare no body size, so such an entry has 0.
+    pub(super) fn is_reservation(&self, write_id: usize, payload_bytes: u64) -> bool {
+        payload_bytes == 0
+            && self.writes[write_id].body.as_ref().is_some_and(|body| !body.is_empty())
     }
 
     /// Whether two writes go to one index, and do not name different documents.
@@ -126,6 +148,10 @@ impl WriteHistory {
 }
 
 impl Checker {
+    pub fn record_arrival(&mut self, write_id: usize) {
+        self.writes.writes[write_id].arrived_at.get_or_insert(self.now);
+    }
+
     pub fn record_response(&mut self, write_id: usize, response: Result<TaskSummary, ApiError>) {
         let write = &mut self.writes.writes[write_id];
         let counter = match response {
