@@ -30,3 +30,6 @@ The unchanged fault test, and in the simulator
 
 Not measured. Writes are acknowledged up to 500 ms later in an overloaded cluster, and for 3 s after writes
 have waited for a new leader. A node that finds no leader serves up to two election timeouts later.
+
+**Second round.** With an election timeout of 25 s and a paused leader, a starting node refused
+connections while it waited for the leader's clock, and a fault script timed out. That wait now ends after 2 s.

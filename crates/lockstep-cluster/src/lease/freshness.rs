@@ -129,7 +129,7 @@ impl LeaseState {
 }
 
 /// Returns a local duration that lasts at least `duration` on every other clock.
-pub(super) fn add_drift_margin(duration: Duration) -> Duration {
+pub(crate) fn add_drift_margin(duration: Duration) -> Duration {
     duration + duration / CLOCK_DRIFT_DIVISOR
 }
 

@@ -24,4 +24,5 @@ mod table;
 pub(crate) use finisher::BatchFinisher;
 pub use freshness::Freshness;
 pub(crate) use freshness::LeaseStatus;
+pub(crate) use freshness::add_drift_margin;
 pub use holder::LeaseHolder;

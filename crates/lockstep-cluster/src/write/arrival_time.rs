@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{BootTimestamp, ClusterClock, LeaderTimeEstimate};
+use crate::lease::add_drift_margin;
 
 /// From this cluster version on, the leader reads each [`ArrivalStamp`], and writes reserve their
 /// position while their body is processed, and are all confirmed.
@@ -13,6 +14,9 @@ pub(super) const ARRIVAL_ORDER_VERSION: u32 = 3;
 /// Writes whose arrivals are at most this far apart are concurrent, so neither is refused for
 /// being registered after the other.
 pub(super) const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Up to this age of a write, the rates of two clocks are taken to be equal.
+const MAX_EXACT_AGE: Duration = Duration::from_secs(1);
 
 /// An arrival time as one attempt states it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,6 +32,8 @@ pub(super) struct ArrivalStamp {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ArrivalTime {
     local_time: BootTimestamp,
+    /// How far the rate of the submitter's clock may have moved the bounds, if the write is old.
+    max_drift: Duration,
     pub earliest: Duration,
     pub latest: Duration,
 }
@@ -39,6 +45,11 @@ impl ArrivalStamp {
         let earliest_sent_at = now.saturating_sub(clock.measure_delay(lower_bound)?);
         Some(ArrivalTime {
             local_time: self.local_time,
+            max_drift: if self.age > MAX_EXACT_AGE {
+                add_drift_margin(self.age) - self.age
+            } else {
+                Duration::ZERO
+            },
             earliest: earliest_sent_at.saturating_sub(self.age),
             latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
         })
@@ -50,7 +61,7 @@ impl ArrivalTime {
     pub fn precedes(&self, other: &Self) -> bool {
         match self.local_time.measure_interval(other.local_time) {
             Some(interval) => !interval.is_zero(),
-            None => self.latest < other.earliest,
+            None => self.latest + self.max_drift + other.max_drift < other.earliest,
         }
     }
 
