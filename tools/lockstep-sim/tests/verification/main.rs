@@ -44,3 +44,19 @@ fn seed_reproduces_every_message() {
     assert_eq!(summaries, run_seeds(100..106));
     assert_ne!(summaries[0].fingerprint, summaries[1].fingerprint);
 }
+
+/// A known issue. These runs have clock errors.
+#[test]
+#[should_panic(expected = "passed the conflicting write")]
+fn queued_writes_keep_their_order_under_clock_errors() {
+    for seed in [633, 1680, 1853, 2164, 4931, 6898, 8138, 9392, 9503, 9665] {
+        run_seed(seed).unwrap();
+    }
+}
+
+/// A known issue, unless the run has left the fault model.
+#[test]
+#[should_panic(expected = "liveness after healing")]
+fn writes_resume_after_repeated_disk_losses() {
+    run_seed(6858).unwrap();
+}
