@@ -100,3 +100,25 @@ async fn writes_that_time_out_behind_haproxy_undo_no_later_write() -> Result<()>
     workload.route_sdk_writes_through(proxy);
     pause_follower_and_leader(&mut cluster, workload).await
 }
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn reads_of_tasks_and_batches_are_retried_when_their_node_pauses() -> Result<()> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let (_haproxy, proxy) = start_haproxy(&cluster).await?;
+    proxy.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
+    for path in ["/tasks/0", "/batches/0"] {
+        let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
+        let follower_name = cluster.get_client(follower).name;
+        wait_until("HAProxy uses the follower", async || {
+            let node_name = proxy.get(DOCUMENTS_PATH).await?.parse_header("Lockstep-Node");
+            ensure!(node_name.as_ref() == Some(&follower_name), "{node_name:?} answered");
+            Ok(())
+        })
+        .await?;
+        cluster.pause_node(follower);
+        futures::future::try_join_all((0..20).map(|_| proxy.get_json(path))).await?;
+        cluster.resume_node(follower);
+    }
+    cluster.verify_convergence().await
+}

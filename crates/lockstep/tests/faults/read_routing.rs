@@ -176,23 +176,36 @@ async fn overwritten_column_changes_no_answer() -> Result<()> {
 
 /// Truncating a mapped file has the effect of a read error on its pages. It is done through another
 /// name, so that the node is not notified of it.
-#[tokio::test]
-async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
-    let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
-    let task_uid = client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
-    wait_for_status_number(&cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid)
-        .await?;
+async fn import_and_truncate(cluster: &Cluster, parts: &Value) -> Result<Vec<(PathBuf, u64)>> {
+    let task_uid = cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, parts).await?;
+    wait_for_status_number(cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid).await?;
     // A node that still has the payload would rebuild its files from the log.
-    wait_for_status_number(&cluster, 0, "/payloadStore/bytes", |bytes| bytes == 0).await?;
-    let files = list_index_files(&cluster);
-    let large_files = Vec::from_iter(files.iter().filter(|(_, size_bytes)| *size_bytes > 1 << 20));
+    wait_for_status_number(cluster, 0, "/payloadStore/bytes", |bytes| bytes == 0).await?;
+    let mut large_files = list_index_files(cluster);
+    large_files.retain(|(_, size_bytes)| *size_bytes > 1 << 20);
     for (path, _) in &large_files {
         let link_path = cluster.get_data_directory(0).join("link");
         std::fs::hard_link(path, &link_path)?;
         std::fs::File::options().write(true).open(&link_path)?.set_len(4096)?;
         std::fs::remove_file(link_path)?;
     }
+    Ok(large_files)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the node must forward a read of an unreadable page")]
+async fn node_survives_a_read_error_on_a_mapped_page() {
+    let cluster = Cluster::start(create_options().with_node_count(3)).await.unwrap();
+    import_and_truncate(&cluster, &generate_parts(0..20_000)).await.unwrap();
+    let listing = cluster.get_client(0).get_json(&format!("{DOCUMENTS_PATH}?limit=20000")).await;
+    listing.expect("the node must forward a read of an unreadable page");
+}
+
+#[tokio::test]
+async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
+    let large_files = import_and_truncate(&cluster, &parts).await?;
     let listing_path = format!("{DOCUMENTS_PATH}?limit=20000");
     assert!(read_with_mode(&client, &listing_path, None).await.is_err());
     assert_eq!(cluster.wait_for_exit(0).await?.signal(), Some(SIGBUS));
