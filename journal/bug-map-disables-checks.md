@@ -16,3 +16,10 @@ the names in the settings, and changed rows are uploaded as CSV if that gives th
 `the_server_checks_mapped_columns_for_a_key_that_cannot_read`.
 
 **Cost.** The upload is parsed once more before it is sent, and is smaller. Not measured.
+
+**Follow-up.** Rows without their empty cells are still sent as NDJSON, so for a key without
+`settings.get` nothing compared `Color` with the setting `color`. Such an import now reads the names
+from the statistics, with `showConfiguredAttributes=true`
+(`the_case_of_a_column_is_checked_for_a_key_that_cannot_read_settings`). Cost: one more request, and
+`stats.get` reveals these names, apart from excluded ones. A node of release 0.2 does not know the
+parameter, so an import through it keeps the old behavior.

@@ -20,3 +20,7 @@ integer part of up to three, is refused until one cell shows the mark.
 became documents, because digits and capitals marked a product. A label may now have a currency, or
 a count and a word such as `items`. `TOTAL 9000` is still an id
 (`only_the_id_marks_a_row_of_totals_or_a_note`).
+
+`Summe 2 Stück` was still stored, because its unit was not listed. A label that is no brand now marks
+a total as the first or last word, whatever the others are. `Total` takes more units, and a count
+such as `2 Stück` in another cell is an amount (same test).

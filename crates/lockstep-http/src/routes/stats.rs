@@ -12,11 +12,13 @@ use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::ApiResult;
 use crate::timestamp::format_timestamp;
 
-pub(super) const PARAMETERS: &[&str] = &["showInternalDatabaseSizes", "sizeFormat"];
+pub(super) const PARAMETERS: &[&str] =
+    &["showInternalDatabaseSizes", "sizeFormat", "showConfiguredAttributes"];
 
 struct StatsOptions {
     shows_internal_sizes: bool,
     is_human_readable: bool,
+    shows_configured_attributes: bool,
 }
 
 impl StatsOptions {
@@ -34,6 +36,9 @@ impl StatsOptions {
         Ok(Self {
             shows_internal_sizes: shows_internal_sizes.unwrap_or(false),
             is_human_readable: is_human_readable.unwrap_or(false),
+            shows_configured_attributes: query
+                .read("showConfiguredAttributes", ErrorCode::BadRequest)?
+                .unwrap_or(false),
         })
     }
 
@@ -71,6 +76,11 @@ impl StatsOptions {
             index.settings().version_attribute.as_ref().filter(|name| !excluded.contains(name))
         {
             json["versionAttribute"] = name.as_str().into();
+        }
+        if self.shows_configured_attributes {
+            let names = index.settings().iterate_configured_attributes();
+            let names = names.filter(|name| !name.contains('*') && !excluded.contains(name));
+            json["configuredAttributes"] = json!(BTreeSet::from_iter(names));
         }
         if self.shows_internal_sizes {
             json["internalDatabaseSizes"] = json!({"segments": index_size});

@@ -80,6 +80,14 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The attribute names and patterns that the columns of a file are compared with.
+    pub fn iterate_configured_attributes(&self) -> impl Iterator<Item = &String> {
+        (self.filterable_attributes.iter().flat_map(|rule| rule.patterns()))
+            .chain(&self.sortable_attributes)
+            .chain(&self.searchable_attributes)
+            .chain(&self.version_attribute)
+    }
+
     /// The body of `GET /indexes/{uid}/settings`, with the empty defaults of unsupported settings.
     pub fn to_json(&self) -> Value {
         let mut json = serde_json::json!(self);

@@ -404,11 +404,7 @@ fn check_header_case(index: &IndexView, row: &str) -> Result<(), ApiError> {
     if new_columns.is_empty() {
         return Ok(());
     }
-    let known_names = (distribution.keys())
-        .chain(settings.filterable_attributes.iter().flat_map(|rule| rule.patterns()))
-        .chain(&settings.sortable_attributes)
-        .chain(&settings.searchable_attributes)
-        .chain(&settings.version_attribute);
+    let known_names = distribution.keys().chain(settings.iterate_configured_attributes());
     for name in known_names.filter(|name| !columns.contains(name.as_str())) {
         if let Some(column) = new_columns.get(&name.to_lowercase()) {
             return Err(create_case_error(column, name));

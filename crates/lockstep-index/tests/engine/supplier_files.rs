@@ -105,6 +105,8 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
         "brand,id,price:number\nBosch,100234,5\nTotal,213770,7",
         "id,price\nTOTAL 5W30,7\nW 712/52,",
         "id,price\nTOTAL 9000,7\nTotal 9000 Energy,3",
+        "id,price\nSUM 220100,7\nSuma D10,3",
+        "id,name\nSumme 2,Rechenheft\nTotal,Parts",
         "id,price\nTOTAL QUARTZ,7\nSUMMIT,3",
         "id,price\n6.414-552.0,7\n712.52,3",
     ] {
@@ -116,6 +118,14 @@ fn only_the_id_marks_a_row_of_totals_or_a_note() {
         ("Gesamtergebnis,12", "row of totals"),
         ("Total 2 items,12", "row of totals"),
         ("2 items total,12", "row of totals"),
+        ("Summe 2 Stück,12", "row of totals"),
+        ("SUMME 2 KARTONS,12", "row of totals"),
+        ("Zwischensumme Seite 2,12", "row of totals"),
+        ("4711 Ergebnis,12", "row of totals"),
+        ("Total 2 Stk.,12", "row of totals"),
+        ("TOTAL 2\u{a0}PIÈCES,12", "row of totals"),
+        ("Итого 2 шт.,12", "row of totals"),
+        ("Summe,2 Stück", "row of totals"),
         ("TOTAL EUR,12", "row of totals"),
         ("GRAND TOTAL NET €,12", "row of totals"),
         ("Total général,12", "row of totals"),
@@ -206,11 +216,11 @@ fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String,
 fn the_row_reader_continues_after_invalid_rows() {
     let (valid, invalid) = (|text: &str| Ok(text.into()), |text: &str| Err(text.into()));
     assert_eq!(
-        list_rows(CSV, b"id;Preis\r\nA;1.234\r\n\r\nB;x\r\n\"C;1\r\n\xd6;1\r\nE;2,5"),
+        list_rows(CSV, b"id;Preis\r\nA;1.234\r\n\r\nB;x\r\n\"C\"D;1\r\n\xd6;1\r\nE;2,5"),
         [
             (2, valid(r#"{"id":"A","price":1234}"#)),
             (4, invalid("B;x")),
-            (5, invalid("\"C;1")),
+            (5, invalid("\"C\"D;1")),
             (6, invalid("\u{fffd};1")),
             (7, valid(r#"{"id":"E","price":2.5}"#)),
         ]
@@ -278,12 +288,45 @@ fn a_quoted_cell_that_ends_in_a_digit_does_not_join_valid_rows() {
     }
 }
 
-/// Known issue: without its closing quote, the cell looks like a stray quote before valid rows.
 #[test]
-#[should_panic(expected = "a line inside the cell became a row")]
 fn no_line_inside_a_truncated_cell_becomes_a_row() {
     let rows = list_rows(CSV, b"id,name,brand\nK1,\"Kit with:\nB1,2 sets,front\nand bo");
     assert!(rows.iter().all(|(_, row)| row.is_err()), "a line inside the cell became a row");
+    let inner_lines = "B1,2 sets,front\nB2,disc 15\"\",rear\nB3,\"\"Pro\"\" pad,rear\nand bolts";
+    for first_line in [
+        "K1,\"Kit with:",
+        "K1,Brenner,\"Kit with:",
+        "K1,Brenner,\"Kit for 15\"\" wheels:",
+        "K1,\"Kit,\nlarge\",\"Contents:",
+    ] {
+        for length in 0..=inner_lines.len() {
+            let file = format!("id,name,text\nA1,Pad,\n{first_line}\n{}", &inner_lines[..length]);
+            let rows = list_rows(CSV, file.as_bytes());
+            assert!(matches!(rows[..], [(2, Ok(_)), (3, _)]), "{file}: {rows:?}");
+        }
+    }
+    for first_line in ["K1,Brenner,\"Kit for 15\" wheels:", "K1,\"Kit for 15\""] {
+        let file = format!("id,name,text\n{first_line}\nB1,2 sets,front\nand bo");
+        assert!(matches!(list_rows(CSV, file.as_bytes())[..], [(2, Err(_))]), "{file}");
+    }
+}
+
+#[test]
+fn a_faulty_quote_that_is_no_truncation_rejects_only_its_row() {
+    for (invalid_row, valid_row, valid_count) in [
+        ("A0,\"Premium\" pads,Ate", "A1,Nut,Ate\n", 30),
+        ("A0,\"Pipe 3/4\"\",Ate", "A1,Nut,Ate\n", 30),
+        ("A0,\"Hose,Ate", "A1,\"Nut, steel\",Ate\n", 30),
+        ("A0,\"Hose,Ate", "A1,Nut,Ate\n", 3000),
+    ] {
+        let file = format!("id,name,brand\n{invalid_row}\n{}", valid_row.repeat(valid_count));
+        let rows = list_rows(CSV, file.as_bytes());
+        assert_eq!(
+            rows.iter().filter(|(_, row)| row.is_ok()).count(),
+            valid_count,
+            "{invalid_row}"
+        );
+    }
 }
 
 #[test]

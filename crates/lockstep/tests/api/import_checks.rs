@@ -189,10 +189,7 @@ async fn an_empty_version_cell_is_sent_by_a_key_that_cannot_read_settings() -> R
     Ok(())
 }
 
-/// Known issue: rows without their empty cells are sent as NDJSON, whose names the server does not
-/// compare with the settings.
 #[tokio::test]
-#[should_panic(expected = "`Color` was stored beside the setting `color`")]
 async fn the_case_of_a_column_is_checked_for_a_key_that_cannot_read_settings() {
     let shop = Shop::start().await.unwrap();
     let settings = json!({"filterableAttributes": ["color"]});
@@ -201,6 +198,7 @@ async fn the_case_of_a_column_is_checked_for_a_key_that_cannot_read_settings() {
     let _ = shop.import("a.csv", "id,Color\nA1,red\nA2,\n", &flags).await;
     let documents = shop.list_documents("parts").await.unwrap();
     assert!(documents[0].get("Color").is_none(), "`Color` was stored beside the setting `color`");
+    assert_eq!(documents[0]["color"], "red");
 }
 
 #[tokio::test]

@@ -253,10 +253,28 @@ async fn a_rejected_note_keeps_the_type_of_its_column_in_the_rejects_file() -> R
     Ok(())
 }
 
-/// Known issue: a CSV column has one type, so it cannot hold both the number 21 and the text `0451`.
 #[tokio::test]
-#[should_panic(expected = "a number cell became text")]
 async fn a_rejected_code_keeps_the_number_cells_of_its_column_in_the_rejects_file() {
     let prices = import_corrected_duplicate("0451").await.unwrap();
     assert_eq!(prices, json!([10, 21]), "a number cell became text");
+}
+
+#[tokio::test]
+async fn a_rejects_file_neither_converts_a_code_nor_loses_a_type() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        sheet.write_column(1, 1, [10, 20])?.write(2, 2, 5)?;
+        Ok(sheet.write_row(3, 0, ["A2", "0451"])?)
+    })?;
+    let path = shop.directory.path().join("rejects.csv");
+    shop.import("a.xlsx", &workbook, &format!("--index new --skip-invalid {}", path.display()))
+        .await?;
+    let rejects = std::fs::read_to_string(&path)?;
+    assert_eq!(rejects, "id,price:number,stock:number\nA2,20,5\nA2,'0451,\n");
+    shop.assert_refused(&rejects.replacen("A2", "A3", 1), "--index new", "found `'0451`").await?;
+
+    let flags = format!("--index text --map price=price:string --skip-invalid {}", path.display());
+    shop.import("a.xlsx", &workbook, &flags).await?;
+    assert!(std::fs::read_to_string(&path)?.ends_with("A2,0451,\n"));
+    Ok(())
 }

@@ -12,6 +12,9 @@ const MAX_DOUBTFUL_RECORD_COUNT: usize = 20;
 /// The invalid rows of a file may contain at most this many lines that also read as rows.
 const MAX_ENCLOSED_ROW_COUNT: usize = 10;
 
+/// The limit of a spreadsheet's cell. Rows of a larger total size are not the text of one cell.
+const MAX_CELL_BYTES: usize = 32_767;
+
 /// A record as a lenient reader sees it, for which only a quote before a delimiter closes a cell.
 #[derive(Default)]
 struct QuoteScan {
@@ -25,6 +28,10 @@ struct QuoteScan {
     has_certain_end: bool,
     /// Whether that quote follows a doubtful one, whose cell it can close within the record.
     closes_own_cell: bool,
+    /// Whether a quote after the last opening one is not doubled.
+    has_single_quote: bool,
+    /// Whether a doubled quote after the last opening one may be an inch mark and a closing quote.
+    has_doubled_end: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +40,14 @@ struct ClosingQuote {
     ends_record: bool,
     /// Whether a space follows the next delimiter, as in prose.
     precedes_space: bool,
+}
+
+fn contains_single_quote(text: &[u8]) -> bool {
+    text.chunk_by(u8::eq).any(|run| count_final_quotes(run) % 2 == 1)
+}
+
+fn count_final_quotes(text: &[u8]) -> usize {
+    text.iter().rev().take_while(|&&byte| byte == b'"').count()
 }
 
 /// With `has_inner_quotes`, any closing quote may be an inner one. Otherwise only an inch mark may.
@@ -52,12 +67,15 @@ fn scan_quotes(text: &[u8], delimiter: u8, has_inner_quotes: bool) -> QuoteScan 
             scan.cell_count += 1;
             if part.starts_with(b"\"") {
                 (scan.ends_in_quotes, part) = (true, &part[1..]);
+                (scan.has_single_quote, scan.has_doubled_end) = (false, false);
             }
         }
-        let quote_count = part.iter().rev().take_while(|&&byte| byte == b'"').count();
+        scan.has_single_quote |= contains_single_quote(part);
+        let quote_count = count_final_quotes(part);
         if quote_count == 0 {
             continue;
         }
+        scan.has_doubled_end |= quote_count.is_multiple_of(2);
         let column = scan.cell_count - 1;
         if !scan.ends_in_quotes {
             scan.closes_own_cell = scan.doubtful_quote.is_some()
@@ -127,13 +145,22 @@ impl DoubtfulRecord {
 pub(in crate::payload) fn join_misquoted_rows(
     header: &CsvHeader,
     bytes: &[u8],
-    records: Vec<Record>,
+    mut records: Vec<Record>,
 ) -> Result<Vec<Record>, SyntaxError> {
     let mut joined: Vec<Record> = Vec::with_capacity(records.len());
     let (mut parser, column_count) = (header.create_parser(), header.columns.len());
     let mut is_row = |text: &[u8]| {
         parser.parse_row(text, true).is_ok() && parser.get_cell_count() == column_count
     };
+    if let Some(position) = find_truncated_record(header, bytes, &records, &mut is_row) {
+        let end = records[records.len() - 1].range.end;
+        records.truncate(position + 1);
+        let record = &mut records[position];
+        let message = "a quoted field is not closed, as in a truncated file, so the lines up to \
+                       the end of the file are one invalid row";
+        record.range.end = end;
+        record.split_error = Some(Box::new(SyntaxError::new(record.range.start, message)));
+    }
     // The position in `joined` of the first invalid record that has an open cell.
     let mut open_position = None;
     let mut doubtful_record: Option<DoubtfulRecord> = None;
@@ -187,6 +214,53 @@ pub(in crate::payload) fn join_misquoted_rows(
     }
     check_enclosed_rows(bytes, &joined, is_row)?;
     Ok(joined)
+}
+
+/// Returns the position of the first invalid record whose quoted cell may contain all later records.
+fn find_truncated_record(
+    header: &CsvHeader,
+    bytes: &[u8],
+    records: &[Record],
+    mut is_row: impl FnMut(&[u8]) -> bool,
+) -> Option<usize> {
+    let ends_in_partial_row = !matches!(bytes.last(), Some(b'\r' | b'\n'))
+        && !is_row(&bytes[records.last()?.range.clone()]);
+    let column_count = header.columns.len();
+    let (mut start_position, mut row_bytes) = (None, 0);
+    // Whether any later record has such a quote.
+    let (mut has_single_quote, mut has_unmatched_end) = (false, false);
+    for (position, record) in records.iter().enumerate().rev() {
+        let text = &bytes[record.range.clone()];
+        let scan = scan_quotes(text, header.delimiter, record.split_error.is_some());
+        let mut parts = text.split(|&byte| byte == header.delimiter);
+        let has_inner_quotes = has_single_quote || scan.has_single_quote;
+        // Where inner quotes are not doubled, `3/4""` closes a cell.
+        let is_closed_later = has_inner_quotes && has_unmatched_end;
+        if record.split_error.is_none() && is_row(text) {
+            row_bytes += text.len();
+        } else if !is_closed_later {
+            let may_be_complete =
+                (has_inner_quotes || scan.has_doubled_end) && parts.clone().count() >= column_count;
+            let may_continue = match scan.ends_in_quotes {
+                true => ends_in_partial_row || !may_be_complete,
+                false => {
+                    ends_in_partial_row
+                        && scan.doubtful_quote.is_some()
+                        && scan.cell_count < column_count
+                }
+            };
+            if may_continue && position + 1 < records.len() {
+                start_position = Some(position);
+            }
+        }
+        let has_closing_quote = parts.any(|part| count_final_quotes(part.trim_ascii()) % 2 == 1);
+        if has_closing_quote || row_bytes > MAX_CELL_BYTES {
+            break;
+        }
+        has_single_quote |= contains_single_quote(text);
+        has_unmatched_end |= scan.unmatched_end_column.is_some();
+    }
+    start_position
 }
 
 /// Skipping a misquoted record also skips the lines in it, which may be rows of their own.

@@ -32,7 +32,13 @@ const ADDED_TOTALS_LABELS: &str = "sub-total|subtotals|ergebnis|gesamtergebnis|t
 
 /// Words that say what a total sums or counts.
 const TOTALS_QUALIFIERS: &str = "amount|value|net|gross|netto|brutto|item|items|row|rows|line|lines|\
-    part|parts|product|products|article|articles|artikel|positions|positionen|records|pcs|ht|ttc";
+    part|parts|product|products|article|articles|artikel|positions|positionen|records|pcs|ht|ttc|\
+    pc|piece|pieces|unit|units|qty|sku|skus|entries|stück|stueck|stk|stck|st|pos|teile|zeilen|\
+    pièce|pièces|pce|unités|lignes|références|pezzi|pz|articoli|piezas|unidades|uds|artículos|\
+    peças|itens|stuks|artikelen|szt|ks|kpl|db|adet|шт";
+
+/// The labels that are also brands, or prefixes of part numbers.
+const BRAND_LABELS: [&str; 6] = ["total", "sum", "suma", "summa", "soma", "somma"];
 
 /// Checks the valid `id` of a document that was a CSV row.
 pub(in crate::payload) fn check_csv_id(
@@ -80,6 +86,7 @@ fn is_totals_row(document: &str, id: &str, rules: CsvRules) -> bool {
     let is_amount = |value: &str| {
         !value.contains(char::is_alphabetic)
             || crate::parse_number_spelling(value.trim_matches('"')).is_some()
+            || (rules != CsvRules::Version2 && is_quantity(value.trim_matches('"')))
     };
     let has_totals_label = || match rules {
         CsvRules::Version2 => TOTALS_LABELS.iter().any(|known| known.eq_ignore_ascii_case(label)),
@@ -90,23 +97,40 @@ fn is_totals_row(document: &str, id: &str, rules: CsvRules) -> bool {
         && has_totals_label()
 }
 
-/// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. A label in
-/// capitals that only begins with the word, such as `TOTAL QUARTZ`, is more likely a product.
+fn is_qualifier(word: &str) -> bool {
+    let lowercase_word = word.trim_end_matches('.').to_lowercase();
+    TOTALS_QUALIFIERS.split('|').any(|known| known == lowercase_word)
+        || (!word.contains(char::is_numeric)
+            && crate::parse_number_spelling(&format!("1 {word}")).is_some())
+}
+
+fn is_count(word: &str) -> bool {
+    word.split([',', '.']).all(|group| group.parse::<u64>().is_ok())
+}
+
+/// Whether `text` is a count with its unit, such as `2 items`.
+fn is_quantity(text: &str) -> bool {
+    let pair = text.trim().split_once(char::is_whitespace);
+    pair.is_some_and(|(count, unit)| is_count(count) && is_qualifier(unit))
+}
+
+/// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. One of
+/// `BRAND_LABELS` beside digits or capitals, as in `TOTAL QUARTZ`, is more likely a product.
 fn is_totals_label(label: &str) -> bool {
-    let is_qualifier = |word: &str| {
-        TOTALS_QUALIFIERS.split('|').any(|known| known.eq_ignore_ascii_case(word))
-            || (!word.contains(char::is_numeric)
-                && crate::parse_number_spelling(&format!("1 {word}")).is_some())
-    };
-    let is_count = |word: &str| word.split([',', '.']).all(|group| group.parse::<u64>().is_ok());
+    let mut words = label.split_whitespace();
     // As in `Total 2 items` and `TOTAL EUR`.
-    let words = label.split(' ').filter(|word| !is_count(word) && !is_qualifier(word));
-    let unqualified_label = Vec::from_iter(words).join(" ");
+    let other_words = words.clone().filter(|word| !is_count(word) && !is_qualifier(word));
+    let unqualified_label = Vec::from_iter(other_words).join(" ");
     let is_known = |text: &str| {
         let text = text.to_lowercase();
         TOTALS_LABELS.into_iter().chain(ADDED_TOTALS_LABELS.split('|')).any(|known| known == text)
     };
-    if label.split(' ').any(is_qualifier) && is_known(&unqualified_label) {
+    if words.clone().any(is_qualifier) && is_known(&unqualified_label) {
+        return true;
+    }
+    let is_brand = |word: &str| BRAND_LABELS.iter().any(|brand| brand.eq_ignore_ascii_case(word));
+    let mut outer_words = [words.next(), words.next_back()].into_iter().flatten();
+    if outer_words.any(|word| is_known(word) && !is_brand(word)) {
         return true;
     }
     if label.bytes().any(|byte| byte.is_ascii_digit()) {

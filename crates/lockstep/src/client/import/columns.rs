@@ -78,7 +78,15 @@ pub(super) async fn read_matched_rows(
             let causes = rows.rejected.iter().map(|row| (row.line, row.cause.clone()));
             read_options.line_errors.extend(causes);
         }
-        let source = source.exclude_from_column_types(&read_options.rejected_lines)?;
+        let needs_no_type = |name: &&str| {
+            let label = read_options.renamed_columns.get(*name).map_or(*name, String::as_str);
+            let (attribute, suffix) = split_type_suffix(label);
+            attribute == rows.primary_key || !suffix.is_empty()
+        };
+        let untyped_columns =
+            rows.list_column_names().into_iter().filter(needs_no_type).map(String::from).collect();
+        let source =
+            source.exclude_from_column_types(&read_options.rejected_lines, untyped_columns)?;
         rows = read_again(rows, &source, &read_options)?;
     }
     Ok(rows)

@@ -147,8 +147,9 @@ impl Rows {
     fn reject_row(&mut self, line: usize, text: Vec<u8>, cause: &str) {
         let location = self.source.describe_line(line);
         let cause = cause.replace(&format!("at line {line} "), &format!("at {location} "));
+        let note = self.source.find_escape_note(line).map_or("", String::as_str);
         self.rejected.push(RejectedRow {
-            message: format!("{location}: {cause}"),
+            message: format!("{location}: {cause}{note}"),
             cause,
             line,
             text,

@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
-use super::workbook::{SheetLayout, convert_sheet_to_csv};
+use super::workbook::{SheetLayout, SheetRejects, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
@@ -76,7 +76,7 @@ impl Source {
                     bytes.into(),
                     options.sheet.clone(),
                     BTreeSet::new(),
-                    &BTreeSet::new(),
+                    &SheetRejects::default(),
                 );
             }
         };
@@ -87,22 +87,26 @@ impl Source {
         workbook: Bytes,
         name: Option<String>,
         code_columns: BTreeSet<u32>,
-        rejected_rows: &BTreeSet<u32>,
+        rejects: &SheetRejects,
     ) -> Result<Self> {
-        let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejected_rows)?;
+        let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejects)?;
         let format = DocumentFormat::Csv { delimiter: Some(b',') };
         Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
     }
 
     /// Returns a source in which the rows at `lines` do not decide the type of a workbook's column.
-    pub fn exclude_from_column_types(&self, lines: &BTreeSet<usize>) -> Result<Self> {
+    pub fn exclude_from_column_types(
+        &self,
+        lines: &BTreeSet<usize>,
+        untyped_columns: BTreeSet<String>,
+    ) -> Result<Self> {
         let Some(sheet) = &self.sheet else { return Ok(self.clone()) };
         let rows = lines.iter().map(|line| sheet.line_rows[line - 1]).collect();
         Self::convert_sheet(
             sheet.workbook.clone(),
             sheet.name.clone(),
             sheet.code_columns.clone(),
-            &rows,
+            &SheetRejects { rows, untyped_columns },
         )
     }
 
@@ -121,7 +125,7 @@ impl Source {
             sheet.workbook.clone(),
             sheet.name.clone(),
             code_columns,
-            &BTreeSet::new(),
+            &SheetRejects::default(),
         )
         .map(Some)
     }
@@ -133,6 +137,11 @@ impl Source {
     /// Returns why the sheet row of a line is invalid, if its text does not show that.
     pub fn find_row_error(&self, line: usize) -> Option<&String> {
         self.sheet.as_ref().and_then(|sheet| sheet.row_errors.get(&sheet.line_rows[line - 1]))
+    }
+
+    /// Returns what the rejects file changes in the sheet row of a line.
+    pub fn find_escape_note(&self, line: usize) -> Option<&String> {
+        self.sheet.as_ref().and_then(|sheet| sheet.escape_notes.get(&sheet.line_rows[line - 1]))
     }
 
     /// Names a line of `bytes`, counted from 1, as the user's file has it.

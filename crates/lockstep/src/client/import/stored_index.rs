@@ -104,6 +104,7 @@ impl<'a> StoredIndex<'a> {
         let path = format!("{}/settings", self.path);
         let settings = match self.submitter.fetch_json(Method::GET, &path, None).await {
             Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => {
+                self.fetch_configured_attributes().await?;
                 json!({"versionAttribute": stats["versionAttribute"]})
             }
             result => result?,
@@ -117,6 +118,20 @@ impl<'a> StoredIndex<'a> {
         ] {
             collect_configured_attributes(&settings[name], &mut self.configured_attributes);
         }
+        Ok(())
+    }
+
+    /// For a key without `settings.get`. A node of release 0.2 refuses the parameter with 400.
+    async fn fetch_configured_attributes(&mut self) -> Result<()> {
+        let path = format!("{}/stats?showConfiguredAttributes=true", self.path);
+        let stats = match self.submitter.fetch_json(Method::GET, &path, None).await {
+            Err(error) if get_status(&error) == Some(StatusCode::BAD_REQUEST) => return Ok(()),
+            result => result?,
+        };
+        collect_configured_attributes(
+            &stats["configuredAttributes"],
+            &mut self.configured_attributes,
+        );
         Ok(())
     }
 

@@ -23,10 +23,21 @@ pub(super) struct SheetLayout {
     pub row_errors: BTreeMap<u32, String>,
     /// The header line for the rejected rows, whose text cells can need other column types.
     pub rejects_header: Vec<u8>,
+    /// For each rejected row with text that the rejects file escapes, how to import that text.
+    pub escape_notes: BTreeMap<u32, String>,
     /// The columns in which every format that can be a digit mask is applied.
     pub code_columns: BTreeSet<u32>,
     /// [`SheetCells::formatted_columns`], each with its header cell.
     formatted_columns: Vec<(u32, String, Option<String>)>,
+}
+
+/// The rows of a sheet that go to the rejects file.
+#[derive(Default)]
+pub(super) struct SheetRejects {
+    pub rows: BTreeSet<u32>,
+    /// The names of the columns that need no type in that file: the primary key, and those that
+    /// `--map` or the stored values give one.
+    pub untyped_columns: BTreeSet<String>,
 }
 
 impl SheetLayout {
@@ -58,15 +69,14 @@ impl SheetLayout {
     }
 }
 
-/// Returns the type suffix of each column, from the cells below the header that `is_included` accepts
-/// with their row.
+/// Returns the type suffix of each column, from the rows below the header that `is_included` accepts.
 fn infer_suffixes(
     rows: &BTreeMap<u32, BTreeMap<u32, Data>>,
-    is_included: impl Fn(u32, &Data) -> bool,
+    is_included: impl Fn(u32) -> bool,
 ) -> BTreeMap<u32, &'static str> {
     let mut suffixes = BTreeMap::new();
-    for (row, row_cells) in rows.iter().skip(1) {
-        for (column, cell) in row_cells.iter().filter(|(_, cell)| is_included(*row, cell)) {
+    for (_, row_cells) in rows.iter().skip(1).filter(|(row, _)| is_included(**row)) {
+        for (column, cell) in row_cells {
             let suffix = match cell {
                 Data::Int(_) | Data::Float(_) => ":number",
                 Data::Bool(_) => ":boolean",
@@ -93,15 +103,59 @@ fn add_suffixes(
     (first_column..).zip(labels.iter().map(|label| label.trim())).map(add_suffix).collect()
 }
 
-/// A column whose cells are all numbers or all booleans, apart from those in `rejected_rows`, gets
-/// that type.
+/// Whether `cell` is text that a `:number` column would convert, such as the code `0451`. Such a
+/// column refuses other text until that is corrected.
+fn is_convertible_text(cell: &Data) -> bool {
+    matches!(cell, Data::String(text) if parse_number_spelling(text).is_some()
+        || text.trim().parse::<f64>().is_ok_and(f64::is_finite))
+}
+
+/// Returns the type suffixes for the rejects file, given the `suffixes` of the valid rows. A column
+/// with convertible text loses its type unless another rejected cell needs it. The text in `rows`
+/// then gets a leading apostrophe, which the type refuses, and its row an entry in `escape_notes`.
+fn prepare_rejected_cells(
+    rows: &mut BTreeMap<u32, BTreeMap<u32, Data>>,
+    suffixes: &BTreeMap<u32, &'static str>,
+    rejects: &SheetRejects,
+    escape_notes: &mut BTreeMap<u32, String>,
+) -> BTreeMap<u32, &'static str> {
+    let mut rejects_suffixes = infer_suffixes(rows, |row| rejects.rows.contains(&(row + 1)));
+    rejects_suffixes.extend(suffixes);
+    let header = rows.values().next().cloned().unwrap_or_default();
+    for (column, suffix) in rejects_suffixes.iter_mut().filter(|(_, suffix)| !suffix.is_empty()) {
+        let label = header.get(column).map(format_cell).unwrap_or_default();
+        let (name, header_suffix) = split_type_suffix(label.trim());
+        let mut cells = rejects.rows.iter().filter_map(|row| rows.get(&(row - 1))?.get(column));
+        let needs_type = header_suffix.is_empty()
+            && !rejects.untyped_columns.contains(name)
+            && cells.any(|cell| matches!(cell, Data::Int(_) | Data::Float(_) | Data::Bool(_)));
+        for row in &rejects.rows {
+            let cell = rows.get_mut(&(row - 1)).and_then(|cells| cells.get_mut(column));
+            let Some(cell) = cell.filter(|cell| is_convertible_text(cell)) else { continue };
+            if !needs_type {
+                *suffix = "";
+            } else if *suffix == ":number" {
+                escape_notes.entry(*row).or_default().push_str(&format!(
+                    " (the text `{cell}` in the number column `{name}` is written as `'{cell}`: \
+                     remove the apostrophe, and to keep it as text, import the row under the \
+                     header `{name}:string`)"
+                ));
+                *cell = Data::String(format!("'{cell}"));
+            }
+        }
+    }
+    rejects_suffixes
+}
+
+/// A column whose cells are all numbers or all booleans, apart from those in `rejects`, gets that
+/// type.
 pub(super) fn convert_sheet_to_csv(
     workbook: Bytes,
     name: Option<String>,
     code_columns: BTreeSet<u32>,
-    rejected_rows: &BTreeSet<u32>,
+    rejects: &SheetRejects,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { rows, row_errors, formatted_columns } =
+    let SheetCells { mut rows, row_errors, formatted_columns } =
         read_cells(&workbook, name.as_deref(), &code_columns)?;
     let formatted_columns =
         Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
@@ -109,20 +163,14 @@ pub(super) fn convert_sheet_to_csv(
         }));
     let columns = rows.values().flat_map(BTreeMap::keys).copied();
     let columns = columns.clone().min().unwrap_or(0)..=columns.max().unwrap_or(0);
-    let is_valid = |row: u32| !rejected_rows.contains(&(row + 1));
-    let suffixes = infer_suffixes(&rows, |row, _| is_valid(row));
-    // A type would convert the code `0451`, whereas it refuses other text until that is corrected.
-    let is_convertible = |text: &str| {
-        parse_number_spelling(text).is_some() || text.parse::<f64>().is_ok_and(f64::is_finite)
-    };
-    let rejects_suffixes = infer_suffixes(&rows, |row, cell| {
-        is_valid(row) || matches!(cell, Data::String(text) if is_convertible(text.trim()))
-    });
+    let suffixes = infer_suffixes(&rows, |row| !rejects.rows.contains(&(row + 1)));
 
     let (mut writer, mut layout) = (
         csv::Writer::from_writer(Vec::new()),
         SheetLayout { workbook, name, code_columns, formatted_columns, ..Default::default() },
     );
+    let rejects_suffixes =
+        prepare_rejected_cells(&mut rows, &suffixes, rejects, &mut layout.escape_notes);
     for (row, row_cells) in &rows {
         let mut record = vec![String::new(); columns.clone().count()];
         let mut number_cells = vec![false; record.len()];
