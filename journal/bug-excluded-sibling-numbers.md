@@ -1,4 +1,4 @@
-# Excluding a nested attribute hides the numbers beside it (open)
+# Excluding a nested attribute hides the numbers beside it
 
 **Found by.** An independent model tester of search answers.
 
@@ -8,11 +8,18 @@ default `searchableAttributes`.
 **Cause.** All numbers below a price or stock attribute share one field, which is left out if any
 part of it is excluded.
 
-**Fix.** None yet. Reading the stored documents, as for `attributesToSearchOn`, was rejected on
-paper: every search of a shop with a number would read the documents in which any other shop has
-that price, and large catalogs would refuse ordinary searches. The fix needs the path in the scalar
-section, which is a new format.
+**Fix.** From analyzer 3, the shared field also stores its terms by path, in the section and in each
+overlay layer. A search that may not read all paths unites the lists of those that it may, so no count,
+charge or `degraded` flag depends on an excluded value. Other searches read the shared field as before.
+Keys that look like data share a path, as they share a field in the text section.
 
-**Test.** `text_cases::an_excluded_attribute_hides_no_number_beside_it`, expected to fail.
+**Rejected on paper.** Reading the stored documents, as `attributesToSearchOn` did: its limit of 5,000
+documents would show how frequent an excluded price is. Replacing the shared field: every search with
+a number would look it up once for each shop or warehouse.
 
-**Cost.** None.
+**Test.** `text_cases::an_excluded_attribute_hides_no_number_beside_it`, and `nested_numbers`, which
+compares whole responses with those of an index without the excluded attributes.
+
+**Cost.** A nested number is stored twice, at least 4 more bytes each. The indexing time was not
+measured. An index of analyzer 2 has no paths, and behaves as before until its documents are loaded
+into a new one.

@@ -20,3 +20,6 @@ documents. Listing `searchableAttributes` avoids that. Not measured.
 150,000 documents of 4 KB, and that smaller cases took 150-410 ms instead of 1-3. A number that over
 5,000 documents have in the shared field is now left out of that field, and the answer says
 `degraded`. That also made patterns such as `*sku` affordable, which had missed nested numbers.
+
+**Third round.** Analyzer 3 [stores the paths](bug-excluded-sibling-numbers.md), so only keys that look
+like data still need the stored documents.

@@ -279,7 +279,7 @@ impl RecordDecoder<'_> {
         let layers = record.patch_layers.iter();
         segment.patches =
             PatchStack::open(layers.map(|&(id, generation)| (self.get_section(id), generation)))?;
-        segment.rebuild_overlay(self.store, &schema.settings);
+        segment.rebuild_overlay(self.store, schema);
         Ok(segment)
     }
 }

@@ -100,7 +100,7 @@ pub(super) fn rebuild_overlays(
                 {
                     tracing::error!(index = uid, "an overlay file is corrupt; rebuilding it");
                     let mut index = IndexView::clone(&version.indexes[uid]);
-                    index.segments[segment_index].rebuild_overlay(files, base.settings());
+                    index.segments[segment_index].rebuild_overlay(files, &base.schema);
                     version.indexes.insert(uid.clone(), Arc::new(index));
                 }
             }

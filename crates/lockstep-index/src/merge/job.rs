@@ -101,7 +101,7 @@ impl<'a> MergeJob<'a> {
         // The scrub rebuilds only the overlays of the published segments, and not of pinned ones.
         let mut inputs = input.segments.clone();
         for segment in inputs.iter_mut().filter(|segment| segment.overlay().is_corrupt()) {
-            segment.rebuild_overlay(files, input.settings());
+            segment.rebuild_overlay(files, &input.schema);
         }
         let is_cancelled = || is_abandoned() || self.is_cancelled();
         let builder =

@@ -37,10 +37,10 @@ pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 
 use self::documents::DocumentStore;
 use self::sections::extend_overlay;
-use crate::Settings;
 use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
 use crate::parallel::run_both;
 use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
+use crate::schema::Schema;
 use crate::storage::{FileStore, Section, StoredFile};
 use crate::text::TextReader;
 
@@ -234,7 +234,7 @@ impl SegmentView {
         if patches.get_length() == 0 {
             return Ok(());
         }
-        ScalarOverlay::add_patches(&mut self.scalar_overlay, &builder.schema.settings, patches);
+        ScalarOverlay::add_patches(&mut self.scalar_overlay, builder.schema, patches);
         let update_columns = || {
             extend_overlay(
                 &mut self.overlay,
@@ -247,10 +247,10 @@ impl SegmentView {
         run_both(|| self.patches.add_patches(builder.create_writer(), patches), update_columns).0
     }
 
-    pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, settings: &Settings) {
+    pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, schema: &Schema) {
         (self.overlay, self.scalar_overlay) = Default::default();
         let patches = std::mem::take(&mut self.patches);
-        self.advance_patches(patches, files, settings);
+        self.advance_patches(patches, files, schema);
     }
 
     /// Replaces the patches by a stack that descends from them.
@@ -258,11 +258,17 @@ impl SegmentView {
         &mut self,
         patches: PatchStack,
         files: &FileStore,
-        settings: &Settings,
+        schema: &Schema,
     ) {
         let new_patches = patches.list_patches_since(&self.patches);
-        extend_overlay(&mut self.overlay, &self.columns.reader, files, settings, &new_patches);
-        ScalarOverlay::add_patches(&mut self.scalar_overlay, settings, &new_patches);
+        extend_overlay(
+            &mut self.overlay,
+            &self.columns.reader,
+            files,
+            &schema.settings,
+            &new_patches,
+        );
+        ScalarOverlay::add_patches(&mut self.scalar_overlay, schema, &new_patches);
         self.patches = patches;
     }
 

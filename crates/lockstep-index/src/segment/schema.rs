@@ -75,7 +75,7 @@ impl Schema {
         new_value: &str,
     ) -> bool {
         let (rules, values) = (
-            ScalarRules { settings: &self.settings, primary_key },
+            ScalarRules { settings: &self.settings, primary_key, stores_paths: false },
             [old_value.unwrap_or("null"), new_value],
         );
         !(self.has_scalar_terms && rules.has_same_text(name, values)) && self.affects_text(name)

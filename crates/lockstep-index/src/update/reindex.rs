@@ -137,7 +137,7 @@ pub(super) fn update_settings(
             segment.columns =
                 builder.build_columns(&SegmentSource { segment: &segment, is_patched: false })?;
             if !rebuilds_text {
-                segment.rebuild_overlay(files, index.settings());
+                segment.rebuild_overlay(files, &index.schema);
             }
         }
         io::Result::Ok(segment)
@@ -151,7 +151,7 @@ pub(super) fn update_settings(
             segment.text = builder.build_text(&SegmentSource { segment, is_patched: true })?;
             segment.scalars =
                 builder.build_section(&SegmentSource { segment, is_patched: true })?;
-            segment.rebuild_overlay(files, index.settings());
+            segment.rebuild_overlay(files, &index.schema);
         }
     }
     segments.extend(rewritten_segments);
@@ -190,7 +190,7 @@ fn adopt_prepared_segment(
     let current = std::mem::replace(segment, prepared.clone());
     (segment.metadata, segment.live) = (current.metadata, current.live.clone());
     let patches = current.patches.list_patches_since(&prepared.patches);
-    segment.advance_patches(current.patches.clone(), builder.files, &builder.schema.settings);
+    segment.advance_patches(current.patches.clone(), builder.files, builder.schema);
 
     let mut ordinals: Bitmap = patches
         .iter()

@@ -94,14 +94,18 @@ impl<'a> TextSearch<'a> {
                 ..role
             }
         });
-        let nested_scalars = request
-            .attributes_to_search_on
-            .map(|patterns| Rc::new(NestedScalarFilter::new(index, patterns, work)));
+        let nested_scalars = Rc::new(NestedScalarFilter::new(
+            index,
+            request.attributes_to_search_on,
+            !excluded.is_empty(),
+            find_role,
+            work,
+        ));
         let create_set = |view| {
             SourceSet::new(
                 view,
                 if has_text { select_roles(index, view, request) } else { Arc::default() },
-                (find_role.clone(), nested_scalars.clone()),
+                nested_scalars.clone(),
             )
         };
         let tenant_filters = tenant_filter.as_ref().filter(|_| has_text).map(|filter| {
@@ -119,7 +123,7 @@ impl<'a> TextSearch<'a> {
                 (work, scratch),
             )
         })?;
-        if nested_scalars.map_or(Ok(false), |filter| filter.finish())? {
+        if nested_scalars.finish()? {
             Rc::make_mut(&mut matches.query).is_degraded = true;
         }
         Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })

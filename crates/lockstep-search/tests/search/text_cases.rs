@@ -294,9 +294,7 @@ fn a_last_stop_word_is_ignored_without_prefix_search() {
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [1]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a visible number is not found")]
 fn an_excluded_attribute_hides_no_number_beside_it() {
     let documents = json!([{"id": 1, "offers": [{"sku": 4711, "cost": 5}]}]);
     let engine = TestEngine::with_index(json!({}), documents);
@@ -310,14 +308,19 @@ fn an_excluded_attribute_hides_no_number_beside_it() {
 
 #[test]
 fn a_frequent_number_beside_a_nested_attribute_to_search_on_degrades_the_answer() {
-    let documents = (0..5001).map(|id| json!({"id": id, "name": format!("bolt {}", id.min(3)), "offers": {"count": 2, "sku": 7000 + id}}));
-    let engine = TestEngine::with_index(json!({}), documents.collect());
-    for (query, id, degraded) in [("bolt 2", 2, json!(true)), ("bolt 7004", 4, json!(null))] {
-        let body = json!({"q": query, "attributesToSearchOn": ["name", "*sku"]});
-        let response = engine.run_search(body).unwrap();
-        assert_eq!(
-            (crate::client::get_ids(&response["hits"]), &response["degraded"]),
-            (vec![id], &degraded)
-        );
+    // Only keys that look like data share a path, and need the stored documents.
+    for (count_key, sku_key, degraded) in
+        [("count", "sku", json!(null)), ("1001count", "1001sku", json!(true))]
+    {
+        let documents = (0..5001).map(|id| json!({"id": id, "name": format!("bolt {}", id.min(3)), "offers": {count_key: 2, sku_key: 7000 + id}}));
+        let engine = TestEngine::with_index(json!({}), documents.collect());
+        for (query, id, degraded) in [("bolt 2", 2, degraded), ("bolt 7004", 4, json!(null))] {
+            let body = json!({"q": query, "attributesToSearchOn": ["name", "*sku"]});
+            let response = engine.run_search(body).unwrap();
+            assert_eq!(
+                (crate::client::get_ids(&response["hits"]), &response["degraded"]),
+                (vec![id], &degraded)
+            );
+        }
     }
 }

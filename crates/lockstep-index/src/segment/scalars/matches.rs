@@ -9,7 +9,7 @@ use itertools::Itertools;
 use lockstep_codec::sorted_arrays::mark_members;
 
 use super::overlay::Layer;
-use super::table::Ordinals;
+use super::table::{FieldTerms, Ordinals};
 use super::term::{encode_word, iterate_completions};
 use super::{ScalarOverlay, ScalarTable};
 
@@ -48,8 +48,8 @@ pub struct ScalarMatch<'a> {
     pub field_name: &'a str,
     is_exact: bool,
     term: u64,
-    /// The id of the newest terms of the field, which determines the older ones.
-    source_id: u64,
+    base: Option<&'a FieldTerms>,
+    layers: &'a [Arc<Layer>],
     runs: Vec<Run<'a>>,
 }
 
@@ -70,20 +70,11 @@ pub(crate) fn find_matches<'a>(
         let field_name = pair.as_ref().map_any(|left| left.0, |right| right.0).into_left();
         let (base, layers) = pair.map_any(|left| left.1, |right| &right.1[..]).left_and_right();
         let layers = layers.unwrap_or_default();
-        let newer =
-            layers.iter().enumerate().map(|(index, layer)| (&layer.terms, &layers[index + 1..]));
-        let sources = base.map(|terms| (terms, layers)).into_iter().chain(newer);
-        let mut runs = Vec::new();
-        for (terms, newer_layers) in sources.clone() {
-            let start = runs.len();
-            let exact_range = is_exact.then_some(term..term + 1).into_iter();
-            for range in exact_range.chain(iterate_completions(term).take_while(|_| !is_exact)) {
-                runs.extend(
-                    terms
-                        .iterate_terms(range)
-                        .map(|(_, ordinals)| Run { ordinals: ordinals.into(), newer_layers }),
-                );
-            }
+        let mut found = ScalarMatch { field_name, is_exact, term, base, layers, runs: Vec::new() };
+        for (terms, newer_layers) in found.iterate_sources() {
+            let ordinal_lists = found.iterate_ordinal_lists(terms);
+            let (start, runs) = (found.runs.len(), &mut found.runs);
+            runs.extend(ordinal_lists.map(|it| Run { ordinals: it.into(), newer_layers }));
             if runs.len() - start > MAX_RUN_COUNT {
                 let mut ordinals = Vec::new();
                 runs.drain(start..).for_each(|run| ordinals.extend_from_slice(&run.ordinals));
@@ -92,15 +83,58 @@ pub(crate) fn find_matches<'a>(
                 runs.push(Run { ordinals: ordinals.into(), newer_layers });
             }
         }
-        if !runs.is_empty() {
-            let source_id = sources.clone().next_back().map_or(0, |(terms, _)| terms.id);
-            matches.push(ScalarMatch { field_name, is_exact, term, source_id, runs });
+        if !found.runs.is_empty() {
+            matches.push(found);
         }
     }
     matches
 }
 
-impl ScalarMatch<'_> {
+impl<'a> ScalarMatch<'a> {
+    /// Iterates over the terms of the field, oldest first, with the layers that are newer.
+    fn iterate_sources(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&'a FieldTerms, &'a [Arc<Layer>])> + use<'a> {
+        let layers = self.layers;
+        let newer =
+            layers.iter().enumerate().map(|(index, layer)| (&layer.terms, &layers[index + 1..]));
+        self.base.map(|terms| (terms, layers)).into_iter().chain(newer)
+    }
+
+    /// Iterates over the ordinals of each term in `terms` that matches the word.
+    fn iterate_ordinal_lists(
+        &self,
+        terms: &'a FieldTerms,
+    ) -> impl Iterator<Item = Ordinals<'a>> + use<'a> {
+        let Self { is_exact, term, .. } = *self;
+        let exact_range = is_exact.then_some(term..term + 1).into_iter();
+        let ranges = exact_range.chain(iterate_completions(term).take_while(move |_| !is_exact));
+        ranges.flat_map(|range| terms.iterate_terms(range)).map(|(_, ordinals)| ordinals)
+    }
+
+    /// Iterates over the paths of the attributes nested in the field, with repeats, whether or not
+    /// they have the word. An index of analyzer 2 stores none.
+    pub fn iterate_paths(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.iterate_sources().flat_map(|(terms, _)| terms.paths.keys()).map(String::as_str)
+    }
+
+    /// Returns the documents that have the word at `path`, which is one of [`Self::iterate_paths`].
+    pub fn find_path_documents(&self, path: &str) -> Bitmap {
+        let (mut documents, mut ordinals) = (Bitmap::new(), Vec::new());
+        let layers = self.layers.iter().map(|layer| (&layer.terms, Some(&layer.documents)));
+        for (terms, replaced) in self.base.map(|terms| (terms, None)).into_iter().chain(layers) {
+            replaced.inspect(|&replaced| documents -= replaced);
+            for list in
+                terms.paths.get(path).into_iter().flat_map(|it| self.iterate_ordinal_lists(it))
+            {
+                ordinals.clear();
+                ordinals.extend(list.iter().map(|bytes| u32::from_le_bytes(*bytes)));
+                documents.add_many(&ordinals);
+            }
+        }
+        documents
+    }
+
     /// An upper bound on the number of documents.
     pub fn estimate_count(&self) -> u32 {
         self.runs.iter().map(|run| run.ordinals.len() as u32).sum()
@@ -178,8 +212,10 @@ impl ScalarMatch<'_> {
 
     /// Appends bytes that determine the documents, as a cache key.
     pub fn append_description(&self, output: &mut Vec<u8>) {
+        // The newest terms of the field determine the older ones.
+        let newest = self.iterate_sources().next_back();
         output.extend(
-            [self.term * 2 + u64::from(self.is_exact), self.source_id]
+            [self.term * 2 + u64::from(self.is_exact), newest.map_or(0, |(terms, _)| terms.id)]
                 .into_iter()
                 .flat_map(u64::to_le_bytes),
         );

@@ -13,5 +13,5 @@ mod term;
 pub use matches::ScalarMatch;
 pub(crate) use matches::find_matches;
 pub(crate) use overlay::ScalarOverlay;
-pub(crate) use table::{ScalarTable, TermCollector};
+pub(crate) use table::{FieldEntries, ScalarTable, TermCollector};
 pub(crate) use term::ScalarRules;

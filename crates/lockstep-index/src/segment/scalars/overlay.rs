@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::table::{FieldTerms, create_entry, sort_chunks};
+use super::table::{FieldEntries, FieldTerms};
 use super::{ScalarRules, ScalarTable, TermCollector};
+use crate::iterate_fields;
 use crate::layers::LayerPolicy;
 use crate::parallel::{map_in_parallel, split_range};
+use crate::schema::Schema;
 use crate::segment::PatchList;
-use crate::{Settings, iterate_fields};
 
 const LAYER_POLICY: LayerPolicy = LayerPolicy { size_ratio: 8, min_large_length: 1 << 17 };
 
@@ -37,11 +38,11 @@ pub(crate) struct ScalarOverlay {
 
 impl ScalarOverlay {
     /// Replaces the terms of the fields in `patches`, whose ordinals must ascend.
-    pub fn add_patches(overlay: &mut Arc<Self>, settings: &Settings, patches: &impl PatchList) {
+    pub fn add_patches(overlay: &mut Arc<Self>, schema: &Schema, patches: &impl PatchList) {
         // No patch changes the primary key.
-        let Some(rules) = ScalarRules::new(settings, "") else { return };
+        let Some(rules) = ScalarRules::from_schema(schema, "") else { return };
         let read_chunk = |indexes: Range<u32>| {
-            let mut collector = TermCollector::<(Vec<u32>, Vec<u64>)>::default();
+            let mut collector = TermCollector::<(Vec<u32>, FieldEntries)>::default();
             for patch in patches.iterate_patches(indexes.start as usize..indexes.end as usize) {
                 for field in iterate_fields(patch.json) {
                     let name = field.name();
@@ -51,8 +52,8 @@ impl ScalarOverlay {
                     {
                         collector.get_field(&name).0.push(patch.ordinal);
                     }
-                    rules.visit_terms(field, |name, term| {
-                        collector.get_field(name).1.push(create_entry(term, patch.ordinal))
+                    rules.visit_terms(field, |name, path, term| {
+                        collector.get_field(name).1.add_term(path, term, patch.ordinal)
                     });
                 }
             }
@@ -67,7 +68,7 @@ impl ScalarOverlay {
             push_layer(
                 Arc::make_mut(overlay).layers.entry(name).or_default(),
                 documents,
-                sort_chunks(entries),
+                FieldEntries::from_chunks(entries),
             );
         }
     }
@@ -83,7 +84,7 @@ impl ScalarOverlay {
         &self,
         (table, name): (&ScalarTable, &str),
         map_ordinal: impl Fn(u32) -> Option<u32>,
-        entries: &mut Vec<u64>,
+        entries: &mut FieldEntries,
     ) {
         let mut hidden = Bitmap::new();
         for layer in self.layers.get(name).into_iter().flatten().rev() {
@@ -100,7 +101,7 @@ fn append_visible_entries(
     terms: &FieldTerms,
     hidden: &Bitmap,
     map_ordinal: impl Fn(u32) -> Option<u32>,
-    entries: &mut Vec<u64>,
+    entries: &mut FieldEntries,
 ) {
     // A bitset is faster to probe, but takes time for the whole range of ordinals.
     match (hidden.cardinality() >= MIN_BITSET_LENGTH).then(|| hidden.to_bitset()).flatten() {
@@ -115,7 +116,7 @@ fn append_visible_entries(
     }
 }
 
-fn push_layer(layers: &mut Vec<Arc<Layer>>, mut documents: Bitmap, mut entries: Vec<u64>) {
+fn push_layer(layers: &mut Vec<Arc<Layer>>, mut documents: Bitmap, mut entries: FieldEntries) {
     let new_length = documents.cardinality() as usize;
     let get_length = |layer: &Arc<Layer>| layer.documents.cardinality() as usize;
     let kept_count =
@@ -124,8 +125,7 @@ fn push_layer(layers: &mut Vec<Arc<Layer>>, mut documents: Bitmap, mut entries: 
         append_visible_entries(&layer.terms, &documents, Some, &mut entries);
         documents |= &layer.documents;
     }
-    // The stable sort merges the ascending runs.
-    entries.sort();
-    let terms = FieldTerms::from_sorted_entries(&entries);
+    entries.merge_runs();
+    let terms = FieldTerms::from_sorted_entries(entries);
     layers.push(Arc::new(Layer { documents, terms }));
 }

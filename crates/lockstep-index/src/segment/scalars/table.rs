@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use indexmap::IndexMap;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Blob;
@@ -15,7 +16,7 @@ use crate::storage::read_footer;
 /// An *entry* is a term above an ordinal in one integer, so that entries sort by both.
 const ORDINAL_BITS: u32 = 30;
 
-pub(super) fn create_entry(term: u64, ordinal: u32) -> u64 {
+fn create_entry(term: u64, ordinal: u32) -> u64 {
     debug_assert!(ordinal < 1 << ORDINAL_BITS);
     term << ORDINAL_BITS | u64::from(ordinal)
 }
@@ -24,13 +25,55 @@ pub(super) fn create_entry(term: u64, ordinal: u32) -> u64 {
 pub(super) type Ordinals<'a> = &'a [[u8; 4]];
 
 /// The terms of one field: the entry of each term with the index of its first ordinal, one more for
-/// the end, and then the ordinals.
+/// the end, and then the ordinals. In a section, a table of `paths` follows if there are any.
 #[derive(Clone)]
 pub(super) struct FieldTerms {
     bytes: Blob,
     term_count: usize,
     /// Unique in this process.
     pub id: u64,
+    /// The same terms by the path of their attribute, if the field holds nested values.
+    pub paths: BTreeMap<String, FieldTerms>,
+}
+
+/// The entries of a [`FieldTerms`].
+#[derive(Default)]
+pub(crate) struct FieldEntries {
+    entries: Vec<u64>,
+    paths: TermCollector<Vec<u64>>,
+}
+
+impl FieldEntries {
+    #[inline]
+    pub(super) fn add_term(&mut self, path: Option<&str>, term: u64, ordinal: u32) {
+        let entry = create_entry(term, ordinal);
+        self.entries.push(entry);
+        if let Some(path) = path {
+            self.paths.get_field(path).push(entry);
+        }
+    }
+
+    /// Returns the sorted, distinct entries of all `chunks`.
+    pub(super) fn from_chunks(chunks: Vec<Self>) -> Self {
+        let (entries, paths) = chunks.into_iter().map(|it| (it.entries, it.paths)).unzip();
+        let paths = TermCollector::group_by_name(paths).into_iter();
+        let fields = paths.map(|(path, chunks)| (path, sort_chunks(chunks))).collect();
+        Self { entries: sort_chunks(entries), paths: TermCollector { fields, last_index: 0 } }
+    }
+
+    /// Sorts entries that consist of ascending runs, which the stable sort merges.
+    pub fn merge_runs(&mut self) {
+        self.entries.sort();
+        self.paths.fields.values_mut().for_each(|entries| entries.sort());
+    }
+
+    /// Iterates over the paths that have entries, ascending.
+    fn into_paths(self) -> std::vec::IntoIter<(String, Self)> {
+        let paths = self.paths.fields.into_iter().filter(|(_, entries)| !entries.is_empty());
+        paths
+            .map(|(path, entries)| (path, Self { entries, ..Self::default() }))
+            .sorted_unstable_by(|left, right| left.0.cmp(&right.0))
+    }
 }
 
 /// Appends the bytes of a [`FieldTerms`] with sorted `entries`, and returns its number of terms.
@@ -51,13 +94,20 @@ fn append_field_terms(entries: &[u64], output: &mut Vec<u8>) -> usize {
 impl FieldTerms {
     fn new(bytes: Blob, term_count: usize) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Self { bytes, term_count, id: NEXT_ID.fetch_add(1, Relaxed) }
+        Self { bytes, term_count, id: NEXT_ID.fetch_add(1, Relaxed), paths: BTreeMap::new() }
     }
 
-    pub fn from_sorted_entries(entries: &[u64]) -> Self {
+    pub fn from_sorted_entries(field: FieldEntries) -> Self {
         let mut bytes = Vec::new();
-        let term_count = append_field_terms(entries, &mut bytes);
-        Self::new(bytes.into_boxed_slice().into(), term_count)
+        let term_count = append_field_terms(&field.entries, &mut bytes);
+        let paths = field.into_paths().map(|(path, it)| (path, Self::from_sorted_entries(it)));
+        Self { paths: paths.collect(), ..Self::new(bytes.into_boxed_slice().into(), term_count) }
+    }
+
+    fn has_path_table(&self) -> bool {
+        let directory = self.get_directory();
+        let ordinal_count = u64::from_le_bytes(directory[self.term_count]) as usize;
+        self.bytes.len() > directory.len() * 8 + ordinal_count * 4
     }
 
     #[inline]
@@ -80,10 +130,20 @@ impl FieldTerms {
     }
 
     /// Appends the entries whose ordinal `map_ordinal` keeps, with the ordinal that it returns.
-    pub fn append_entries(&self, map_ordinal: impl Fn(u32) -> Option<u32>, entries: &mut Vec<u64>) {
-        for (term, ordinals) in self.iterate_terms(0..u64::MAX) {
-            let kept = ordinals.iter().filter_map(|bytes| map_ordinal(u32::from_le_bytes(*bytes)));
-            entries.extend(kept.map(|ordinal| create_entry(term, ordinal)));
+    pub fn append_entries(
+        &self,
+        map_ordinal: impl Fn(u32) -> Option<u32>,
+        field: &mut FieldEntries,
+    ) {
+        let append_terms = |terms: &Self, entries: &mut Vec<u64>| {
+            for (term, ordinals) in terms.iterate_terms(0..u64::MAX) {
+                let kept = ordinals.iter().filter_map(|it| map_ordinal(u32::from_le_bytes(*it)));
+                entries.extend(kept.map(|ordinal| create_entry(term, ordinal)));
+            }
+        };
+        append_terms(self, &mut field.entries);
+        for (path, terms) in &self.paths {
+            append_terms(terms, field.paths.get_field(path));
         }
     }
 }
@@ -103,26 +163,40 @@ pub(crate) struct ScalarTable {
 impl ScalarTable {
     /// Writes the fields with sorted entries, which must ascend by name.
     pub fn write(
-        fields: impl Iterator<Item = (String, Vec<u64>)>,
+        fields: impl Iterator<Item = (String, FieldEntries)>,
         writer: &mut crate::storage::SectionWriter,
     ) -> io::Result<()> {
         let (mut layouts, mut bytes) = (Vec::new(), Vec::new());
-        for (name, entries) in fields.filter(|(_, entries)| !entries.is_empty()) {
+        for (name, field) in fields.filter(|(_, field)| !field.entries.is_empty()) {
             bytes.clear();
-            let term_count = append_field_terms(&entries, &mut bytes);
-            let start = writer.append_bytes(&bytes)?;
-            layouts.push(FieldLayout { name, bytes: start..start + bytes.len(), term_count });
+            let term_count = append_field_terms(&field.entries, &mut bytes);
+            let (start, paths) = (writer.append_bytes(&bytes)?, field.into_paths());
+            if paths.len() > 0 {
+                Self::write(paths, writer)?;
+            }
+            let end = writer.append_bytes(&[])?;
+            layouts.push(FieldLayout { name, bytes: start..end, term_count });
         }
         writer.append_footer(&layouts)
     }
 
     pub fn open(bytes: Blob) -> io::Result<Self> {
-        let layouts: Vec<FieldLayout> = read_footer(&bytes)?;
-        let open_field = |layout: FieldLayout| {
-            (layout.name, FieldTerms::new(bytes.slice(layout.bytes), layout.term_count))
-        };
-        Ok(Self { fields: layouts.into_iter().map(open_field).collect() })
+        Ok(Self { fields: open_fields(&bytes, read_footer(&bytes)?)? })
     }
+}
+
+fn open_fields(
+    section: &Blob,
+    layouts: Vec<FieldLayout>,
+) -> io::Result<BTreeMap<String, FieldTerms>> {
+    let open_field = |layout: FieldLayout| {
+        let mut terms = FieldTerms::new(section.slice(layout.bytes), layout.term_count);
+        if terms.has_path_table() {
+            terms.paths = open_fields(section, read_footer(&terms.bytes)?)?;
+        }
+        Ok((layout.name, terms))
+    };
+    layouts.into_iter().map(open_field).collect()
 }
 
 /// Collects values by field name.
@@ -164,20 +238,20 @@ impl<Value: Default> TermCollector<Value> {
     }
 }
 
-impl TermCollector<Vec<u64>> {
-    pub fn add_term(&mut self, name: &str, term: u64, ordinal: u32) {
-        self.get_field(name).push(create_entry(term, ordinal));
+impl TermCollector<FieldEntries> {
+    pub fn add_term(&mut self, name: &str, path: Option<&str>, term: u64, ordinal: u32) {
+        self.get_field(name).add_term(path, term, ordinal);
     }
 
     /// Returns the sorted entries of each field.
-    pub fn sort_entries(collectors: Vec<Self>) -> impl Iterator<Item = (String, Vec<u64>)> {
+    pub fn sort_entries(collectors: Vec<Self>) -> impl Iterator<Item = (String, FieldEntries)> {
         Self::group_by_name(collectors)
             .into_iter()
-            .map(|(name, chunks)| (name, sort_chunks(chunks)))
+            .map(|(name, chunks)| (name, FieldEntries::from_chunks(chunks)))
     }
 }
 
-pub(super) fn sort_chunks(chunks: Vec<Vec<u64>>) -> Vec<u64> {
+fn sort_chunks(chunks: Vec<Vec<u64>>) -> Vec<u64> {
     let mut entries = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
     chunks.into_iter().for_each(|chunk| entries.extend(chunk));
     sort_by_unique_key(&mut entries, |&entry| entry);

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::analysis::ANY_KEY_SUFFIX;
+use crate::analysis::{ANY_KEY_SUFFIX, get_field_name};
+use crate::schema::Schema;
 use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterate_members};
 
 /// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
@@ -89,23 +90,36 @@ fn has_volatile_name(path: &str) -> bool {
     VOLATILE_NAME_PREFIXES.iter().any(has_prefix)
 }
 
-/// Calls `visit` with the term of each object member in the canonical `json`, and with each other
-/// member or element as an error. A container is its two brackets, and an element has an empty key.
-fn visit_nested_values<'a>(json: &'a str, visit: &mut impl FnMut(Result<u64, RawField<'a>>)) {
+/// Calls `visit` with each member or element in the canonical `json` that is no scalar term. A
+/// container is its two brackets, and an element has an empty key.
+fn visit_nested_values<'a>(json: &'a str, visit: &mut impl FnMut(RawField<'a>)) {
     for member in iterate_members(json) {
         let field = json.starts_with('{').then(|| RawField::from_member(member)).flatten();
-        if let Some(term) = field.and_then(|field| encode_json(field.value)) {
-            visit(Ok(term));
-            continue;
-        }
         let RawField { key, value } = field.unwrap_or(RawField { key: "", value: member });
         if value.starts_with(['{', '[']) {
-            visit(Err(RawField { key, value: "{" }));
+            visit(RawField { key, value: "{" });
             visit_nested_values(value, visit);
-            visit(Err(RawField { key, value: "}" }));
-        } else if value != "null" {
-            visit(Err(RawField { key, value }));
+            visit(RawField { key, value: "}" });
+        } else if value != "null" && field.and_then(|_| encode_json(value)).is_none() {
+            visit(RawField { key, value });
         }
+    }
+}
+
+/// Calls `visit` with the path and the term of each object member in the canonical `json`, which is
+/// the value at `path`.
+fn visit_nested_terms(json: &str, path: &mut String, visit: &mut impl FnMut(&str, u64)) {
+    let parent_length = path.len();
+    for member in iterate_members(json) {
+        let field = json.starts_with('{').then(|| RawField::from_member(member)).flatten();
+        field.inspect(|field| path.extend([".", &field.name()]));
+        let value = field.map_or(member, |field| field.value);
+        if value.starts_with(['{', '[']) {
+            visit_nested_terms(value, path, visit);
+        } else if let Some(term) = field.and_then(|_| encode_json(value)) {
+            visit(path, term);
+        }
+        path.truncate(parent_length);
     }
 }
 
@@ -114,6 +128,8 @@ fn visit_nested_values<'a>(json: &'a str, visit: &mut impl FnMut(Result<u64, Raw
 pub(crate) struct ScalarRules<'a> {
     pub settings: &'a Settings,
     pub primary_key: &'a str,
+    /// Nested terms are also stored by the path of their attribute, as they are from analyzer 3.
+    pub stores_paths: bool,
 }
 
 impl<'a> ScalarRules<'a> {
@@ -125,7 +141,13 @@ impl<'a> ScalarRules<'a> {
             |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
         let has_terms = settings.searchable_attributes == ["*"]
             && !tokens.into_iter().flatten().any(is_numeric);
-        has_terms.then_some(Self { settings, primary_key })
+        has_terms.then_some(Self { settings, primary_key, stores_paths: false })
+    }
+
+    /// Like [`Self::new`], with the fields of the analyzer of `schema`.
+    pub fn from_schema(schema: &'a Schema, primary_key: &'a str) -> Option<Self> {
+        let rules = Self::new(&schema.settings, primary_key)?;
+        Some(Self { stores_paths: schema.analyzer_version >= 3, ..rules })
     }
 
     #[inline]
@@ -149,21 +171,28 @@ impl<'a> ScalarRules<'a> {
 
     /// The one field for all terms nested in the top-level `name`, which can have any number of keys.
     pub fn get_nested_field_name(&self, name: &str) -> Option<String> {
-        self.covers_nested_values(name).then(|| [get_top_level_name(name), ANY_KEY_SUFFIX].concat())
+        // A patch replaces a whole field, so `price.eu` and `price.us` must not share one.
+        let parent = if self.stores_paths { name } else { get_top_level_name(name) };
+        self.covers_nested_values(name).then(|| [parent, ANY_KEY_SUFFIX].concat())
     }
 
-    /// Calls `visit` with the field name and the term of each scalar term in a top-level `field`.
+    /// Calls `visit` with the field name, the stored path and the term of each scalar term in a
+    /// top-level `field`.
     #[inline]
-    pub fn visit_terms(&self, field: RawField, mut visit: impl FnMut(&str, u64)) {
+    pub fn visit_terms(&self, field: RawField, mut visit: impl FnMut(&str, Option<&str>, u64)) {
         if let Some(term) = encode_json(field.value) {
-            Some(field.name())
-                .filter(|name| self.covers_attribute(name))
-                .inspect(|name| visit(name, term));
+            let name = field.name();
+            if self.covers_attribute(&name) {
+                // The key `offers.*` shares its field with the values nested in `offers`.
+                let has_path = self.stores_paths && name.ends_with(ANY_KEY_SUFFIX);
+                visit(&name, has_path.then_some(&name), term);
+            }
         } else if field.value.starts_with(['{', '['])
             && let Some(name) = self.get_nested_field_name(&field.name())
         {
-            visit_nested_values(field.value, &mut |value| {
-                value.into_iter().for_each(|term| visit(&name, term))
+            visit_nested_terms(field.value, &mut field.name().into_owned(), &mut |path, term| {
+                let path = self.stores_paths.then(|| get_field_name(self.settings, path));
+                visit(&name, path.as_deref(), term)
             });
         }
     }
@@ -176,7 +205,7 @@ impl<'a> ScalarRules<'a> {
         }
         let list_other_values = |json| {
             let mut others = SmallVec::<[RawField; 16]>::new();
-            visit_nested_values(json, &mut |value| others.extend(value.err()));
+            visit_nested_values(json, &mut |value| others.push(value));
             others
         };
         values.iter().all(|value| value.starts_with(['{', '[']))

@@ -7,7 +7,7 @@ use lockstep_types::versions::{Format, SCALAR_SECTION};
 
 use super::{OpenSection, SectionFormat};
 use crate::parallel::{map_in_parallel, split_range};
-use crate::scalars::{ScalarRules, ScalarTable, TermCollector};
+use crate::scalars::{FieldEntries, ScalarRules, ScalarTable, TermCollector};
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
 use crate::{Blob, OrdinalMap, iterate_fields};
@@ -15,8 +15,8 @@ use crate::{Blob, OrdinalMap, iterate_fields};
 /// Documents that one thread reads at a time.
 const CHUNK_LENGTH: u32 = 1 << 14;
 
-/// A merge holds the entries of one field, half as many for their sort, and its output.
-const MERGE_BYTES_PER_DOCUMENT: u64 = 16;
+/// A merge holds the entries of one field and of its paths, half as many for their sort, and its output.
+const MERGE_BYTES_PER_DOCUMENT: u64 = 24;
 
 impl SectionFormat for ScalarTable {
     const KIND: &'static str = "scalars";
@@ -27,7 +27,7 @@ impl SectionFormat for ScalarTable {
         source: &impl DocumentSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
-        let Some(rules) = ScalarRules::new(&builder.schema.settings, builder.primary_key) else {
+        let Some(rules) = ScalarRules::from_schema(builder.schema, builder.primary_key) else {
             return Self::write(std::iter::empty(), writer);
         };
         let read_chunk = |ordinals: Range<u32>| {
@@ -35,7 +35,9 @@ impl SectionFormat for ScalarTable {
             let (mut collector, buffers) = (TermCollector::default(), &mut ReadBuffers::default());
             for ordinal in ordinals {
                 for field in iterate_fields(source.read_document(ordinal, buffers)) {
-                    rules.visit_terms(field, |name, term| collector.add_term(name, term, ordinal));
+                    rules.visit_terms(field, |name, path, term| {
+                        collector.add_term(name, path, term, ordinal)
+                    });
                 }
             }
             io::Result::Ok(collector)
@@ -55,7 +57,7 @@ impl SectionFormat for ScalarTable {
             .iter()
             .flat_map(|input| input.scalar_overlay.list_field_names(&input.scalars.reader));
         let merge_field = |name: &str| {
-            let mut entries = Vec::new();
+            let mut entries = FieldEntries::default();
             for (index, input) in source.inputs.iter().enumerate() {
                 let map = source.map.get_input_map(index);
                 let map_ordinal = |ordinal: u32| {
@@ -67,8 +69,7 @@ impl SectionFormat for ScalarTable {
                     &mut entries,
                 );
             }
-            // The stable sort merges the ascending runs.
-            entries.sort();
+            entries.merge_runs();
             (name.to_owned(), entries)
         };
         Self::write(

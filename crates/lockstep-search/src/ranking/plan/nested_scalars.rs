@@ -1,18 +1,24 @@
-//! Applies `attributesToSearchOn` to the numbers nested in prices, offers and stock.
+//! Restricts the numbers nested in prices, offers and stock to the attributes that a search covers.
 //!
-//! The index has one field, such as `offers.*`, for all of them. If a request selects only some of
-//! the nested attributes, the stored documents decide which matches are in those. A number
-//! that too many documents have in the field is left out, and the answer is degraded.
+//! The index has one field, such as `offers.*`, for all of them, and from analyzer 3 also their paths.
+//! If `attributesToSearchOn` selects a part of a field without paths, or of a path that stands for
+//! many keys, the stored documents decide which matches are in that part. A number that too many
+//! documents have there is left out, and the answer is degraded.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
-use lockstep_index::analysis::ANY_KEY_SUFFIX;
+use croaring::Bitmap;
+use itertools::Itertools;
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole};
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::{
     FlatValue, Flattener, IndexView, SegmentView, is_path_within, matches_attribute_pattern,
 };
 use lockstep_types::{WorkContext, WorkError};
+
+use super::sources::RoleFinder;
+use crate::query::Scope;
 
 /// The most documents that are read for one number in one field.
 const MAX_CANDIDATE_COUNT: usize = 5000;
@@ -32,18 +38,32 @@ pub(crate) fn may_select_nested(pattern: &str, parent: &str) -> bool {
 
 pub(crate) struct NestedScalarFilter<'a> {
     index: &'a IndexView,
-    patterns: &'a [String],
+    /// The request's `attributesToSearchOn`.
+    patterns: Option<&'a [String]>,
+    has_exclusions: bool,
+    find_role: RoleFinder<'a>,
+    /// The results of `find_role`, by path.
+    roles: RefCell<HashMap<String, AttributeRole>>,
     work: WorkContext,
-    /// By field, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
+    /// By field or path, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
     are_frequent: RefCell<HashMap<(String, String, bool), bool>>,
     error: Cell<Option<WorkError>>,
 }
 
 impl<'a> NestedScalarFilter<'a> {
-    pub fn new(index: &'a IndexView, patterns: &'a [String], work: &WorkContext) -> Self {
+    pub fn new(
+        index: &'a IndexView,
+        patterns: Option<&'a [String]>,
+        has_exclusions: bool,
+        find_role: RoleFinder<'a>,
+        work: &WorkContext,
+    ) -> Self {
         Self {
             index,
             patterns,
+            has_exclusions,
+            find_role,
+            roles: RefCell::default(),
             work: work.clone(),
             are_frequent: RefCell::default(),
             error: Cell::new(None),
@@ -56,32 +76,76 @@ impl<'a> NestedScalarFilter<'a> {
         *self.are_frequent.borrow_mut().entry(key).or_insert_with(|| {
             let mut candidates = self.index.segments().iter().flat_map(|segment| {
                 let matches = segment.find_scalar_matches(word, is_prefix).into_iter();
-                matches
-                    .filter(|it| it.field_name == field_name)
-                    .flat_map(|it| list_live_documents(segment, &it))
+                matches.flat_map(|it| list_live_documents(segment, &it, field_name))
             });
             candidates.nth(MAX_CANDIDATE_COUNT).is_some()
         })
     }
 
     fn is_selected(&self, path: &str) -> bool {
-        self.patterns.iter().any(|pattern| selects_path(pattern, path))
+        self.patterns.is_none_or(|patterns| patterns.iter().any(|it| selects_path(it, path)))
     }
 
-    /// Returns the live documents of `found` that have `word`, or with `is_prefix` a longer integer,
-    /// in a selected attribute. Returns `None` if the whole field is selected. The result is
+    /// Whether `path` stands for many attributes, and the request does not select all of them.
+    fn is_partly_selected(&self, path: &str) -> bool {
+        path.ends_with(ANY_KEY_SUFFIX) && !self.is_selected(path)
+    }
+
+    /// The role of a field or path outside the text section.
+    pub fn get_role(&self, path: &str) -> AttributeRole {
+        let mut roles = self.roles.borrow_mut();
+        let cached = roles.get(path).copied();
+        cached.unwrap_or_else(|| *roles.entry(path.to_owned()).or_insert((self.find_role)(path)))
+    }
+
+    /// Returns the documents of `found` that have `word`, or with `is_prefix` a longer integer, in a
+    /// searched attribute within `scope`. Returns `None` if that is the whole field. The result is
     /// incomplete if [`Self::finish`] fails afterwards.
     pub fn select_documents(
         &self,
         segment: &SegmentView,
         found: &ScalarMatch<'_>,
         (word, is_prefix): (&str, bool),
+        scope: Scope,
     ) -> Option<Vec<u32>> {
-        let parent = found.field_name.strip_suffix(ANY_KEY_SUFFIX)?;
-        if self.is_selected(found.field_name) {
+        let is_searched = |path: &&str| {
+            let role = self.get_role(path);
+            role.is_searched && scope.contains(role)
+        };
+        let is_restricted = self.patterns.is_some() || self.has_exclusions || scope != Scope::All;
+        let mut paths = Vec::from_iter(found.iterate_paths().take_while(|_| is_restricted));
+        if paths.is_empty() {
+            paths.push(found.field_name);
+        }
+        if paths.iter().all(|path| is_searched(path) && !self.is_partly_selected(path)) {
             return None;
-        } else if self.is_frequent(found.field_name, (word, is_prefix)) {
-            return Some(Vec::new());
+        }
+        let mut documents = Bitmap::new();
+        for path in paths.into_iter().filter(is_searched).unique() {
+            documents |= match self.is_partly_selected(path) {
+                true => Bitmap::of(&self.check_stored_documents(
+                    segment,
+                    found,
+                    path,
+                    (word, is_prefix),
+                )),
+                false => found.find_path_documents(path),
+            };
+        }
+        Some(documents.to_vec())
+    }
+
+    /// Returns the live documents of `found` that have the word in the selected part of `path`.
+    fn check_stored_documents(
+        &self,
+        segment: &SegmentView,
+        found: &ScalarMatch<'_>,
+        path: &str,
+        (word, is_prefix): (&str, bool),
+    ) -> Vec<u32> {
+        let parent = path.strip_suffix(ANY_KEY_SUFFIX).unwrap_or(path);
+        if self.is_frequent(path, (word, is_prefix)) {
+            return Vec::new();
         }
         let has_word = |value: FlatValue<'_>| {
             let text = match value {
@@ -96,7 +160,7 @@ impl<'a> NestedScalarFilter<'a> {
             })
         };
         let (mut ordinals, mut buffer, mut flattener) =
-            (list_live_documents(segment, found), Vec::new(), Flattener::new());
+            (list_live_documents(segment, found, path), Vec::new(), Flattener::new());
         ordinals.retain(|&ordinal| {
             if self.error.get().is_some() {
                 return false;
@@ -110,7 +174,7 @@ impl<'a> NestedScalarFilter<'a> {
                     && self.is_selected(field.path)
             })
         });
-        Some(ordinals)
+        ordinals
     }
 
     /// Returns whether a number was left out.
@@ -119,9 +183,12 @@ impl<'a> NestedScalarFilter<'a> {
     }
 }
 
-fn list_live_documents(segment: &SegmentView, found: &ScalarMatch<'_>) -> Vec<u32> {
-    let mut ordinals = Vec::new();
-    found.append_ordinals(0..segment.document_count(), &mut ordinals);
+/// `path` is a path of `found`, or the name of a field without paths.
+fn list_live_documents(segment: &SegmentView, found: &ScalarMatch<'_>, path: &str) -> Vec<u32> {
+    let mut ordinals = found.find_path_documents(path).to_vec();
+    if found.field_name == path && found.iterate_paths().next().is_none() {
+        found.append_ordinals(0..segment.document_count(), &mut ordinals);
+    }
     ordinals.retain(|&ordinal| segment.live().contains(ordinal));
     ordinals
 }

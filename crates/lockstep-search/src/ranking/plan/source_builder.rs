@@ -71,11 +71,11 @@ pub(crate) fn add_scalars(
     is_prefix: bool,
 ) {
     for found in set.view.find_scalar_matches(word, is_prefix) {
-        if let Some(zone) = find_zone((set.find_role)(found.field_name), alternative.scope) {
-            let filter = set.nested_scalars.as_ref();
-            let postings = match filter
-                .and_then(|it| it.select_documents(set.view, &found, (word, is_prefix)))
-            {
+        let filter = &set.nested_scalars;
+        let AttributeRole { rank, title_length, is_category, .. } =
+            filter.get_role(found.field_name);
+        let postings =
+            match filter.select_documents(set.view, &found, (word, is_prefix), alternative.scope) {
                 Some(ordinals) if ordinals.is_empty() => continue,
                 Some(ordinals) => {
                     let start = set.ordinals.len();
@@ -87,8 +87,8 @@ pub(crate) fn add_scalars(
                     Postings::Scalars(set.scalars.len() - 1)
                 }
             };
-            push_source(set, alternative, postings, (Some(zone), true));
-        }
+        let zone = Zone { rank, title_length, is_category };
+        push_source(set, alternative, postings, (Some(zone), true));
     }
 }
 

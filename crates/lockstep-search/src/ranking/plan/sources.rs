@@ -55,10 +55,8 @@ pub(crate) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
     pub roles: Arc<[AttributeRole]>,
-    /// The same for a field outside the text section, by its name.
-    pub find_role: RoleFinder<'a>,
-    /// Present if the request has `attributesToSearchOn`.
-    pub nested_scalars: Option<Rc<NestedScalarFilter<'a>>>,
+    /// The same for the fields outside the text section.
+    pub nested_scalars: Rc<NestedScalarFilter<'a>>,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -71,12 +69,11 @@ impl<'a> SourceSet<'a> {
     pub fn new(
         view: &'a SegmentView,
         roles: Arc<[AttributeRole]>,
-        (find_role, nested_scalars): (RoleFinder<'a>, Option<Rc<NestedScalarFilter<'a>>>),
+        nested_scalars: Rc<NestedScalarFilter<'a>>,
     ) -> Self {
         Self {
             view,
             roles,
-            find_role,
             nested_scalars,
             sources: Vec::new(),
             ordinals: Vec::new(),

@@ -1,0 +1,102 @@
+//! Under the default `searchableAttributes`, a number nested in prices or stock matches by its path.
+
+use lockstep_bench::workload::Random;
+use lockstep_search::{Restrictions, SearchRequest};
+use lockstep_types::WriteMethod;
+use serde_json::{Value, json};
+
+use crate::client::{INDEX_UID, get_ids};
+use crate::harness::TestEngine;
+
+fn run_restricted_search(engine: &TestEngine, body: &Value, excluded: &[&str]) -> Value {
+    let mut request = SearchRequest::from_json(body.to_string().as_bytes()).unwrap();
+    let mut restrictions = Restrictions::default();
+    restrictions.exclude_attributes(excluded.iter().map(ToString::to_string).collect());
+    request.apply_restrictions(restrictions).unwrap();
+    let mut response = engine.run_parsed_search(&request).unwrap();
+    response["processingTimeMs"].take();
+    response
+}
+
+#[test]
+fn answers_with_exclusions_equal_those_of_an_index_without_the_attributes() {
+    const DOCUMENT_COUNT: u64 = 6000;
+    let settings = json!({"filterableAttributes": ["name"], "pagination": {"maxTotalHits": 9000}});
+    let [full, visible] = [(); 2].map(|()| TestEngine::with_index(settings.clone(), json!([])));
+    let random = &mut Random::from_key(&[1]);
+    for (round, stride) in [1, 3, 40, 700, 2, 11].into_iter().enumerate() {
+        let create_documents = |id: u64| {
+            let [sku, cost, own, other] =
+                [(); 4].map(|()| [2, 4, 471, 4711, 4712][random.sample_below(5) as usize]);
+            let name = ["bolt", "nut"][id as usize % 2];
+            let document =
+                json!({"id": id, "name": name, "offers": [{"sku": sku}], "prices": {"42": own}});
+            let mut full_document = document.clone();
+            full_document["offers"][0]["cost"] = json!({"net": cost, "tax": 2});
+            full_document["prices"]["7"] = json!(other);
+            (full_document, document)
+        };
+        let documents: (Vec<_>, Vec<_>) =
+            (0..DOCUMENT_COUNT + round as u64 * 100).step_by(stride).map(create_documents).unzip();
+        for (engine, documents) in [(&full, documents.0), (&visible, documents.1)] {
+            engine.write_documents(INDEX_UID, WriteMethod::Replace, json!(documents).to_string());
+            engine.delete_documents(INDEX_UID, format!("[{round}]"));
+        }
+        if round == 4 {
+            full.engine.run_pending_merges(|| {}).unwrap();
+        }
+        for query in ["4711", "471", "2 nut", "bolt 4 2", "nut -\"2\""] {
+            for attributes in [json!(null), json!(["name", "*sku"]), json!(["name", "prices*"])] {
+                let body = json!({"q": query, "attributesToSearchOn": attributes, "facets": ["name"], "hitsPerPage": 50, "showRankingScore": true});
+                let expected = run_restricted_search(&visible, &body, &[]);
+                for excluded in [
+                    &["offers.cost", "prices.*", "!prices.42"][..],
+                    &["*.cost", "prices", "!prices.42"],
+                ] {
+                    let response = run_restricted_search(&full, &body, excluded);
+                    assert_eq!(response, expected, "{body} without {excluded:?} in round {round}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_number_in_an_excluded_attribute_matches_under_no_spelling_of_its_path() {
+    let documents = json!([
+        {"id": 1, "prices": {"42": 555}},
+        {"id": 2, "prices": {"": {"42": 555}}},
+        {"id": 3, "prices": {"10042": 555}},
+        {"id": 4, "prices.7": {"net": 555}},
+        {"id": 5, "prices.*": 555},
+        {"id": 6, "prices": [[{"42.cost": 555}]]},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    let excluded = ["prices.*", "!prices.42", "prices.42.cost"];
+    let response = run_restricted_search(&engine, &json!({"q": "555"}), &excluded);
+    assert_eq!(get_ids(&response["hits"]), [1]);
+}
+
+#[test]
+fn a_nested_part_number_with_two_decimals_matches_without_its_point() {
+    let documents = json!([
+        {"id": 1, "offers": [{"sku": "777.12", "price": 5}]},
+        {"id": 2, "offers": [{"sku": "888.12", "price": 777.12}]},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for query in ["77712", "777-12"] {
+        assert_eq!(engine.search_ids(json!({"q": query})), [1], "{query}");
+    }
+    assert_eq!(engine.search_ids(json!({"q": "777.12"})), [1, 2]);
+}
+
+#[test]
+fn a_change_below_a_dotted_key_keeps_the_numbers_of_its_siblings() {
+    let create_documents =
+        |net| json!([{"id": 1, "price.eu": {"net": net}, "price.us": {"net": 55}}]);
+    let engine = TestEngine::with_index(json!({}), create_documents(33));
+    engine.write_documents(INDEX_UID, WriteMethod::Replace, create_documents(44).to_string());
+    for (query, expected) in [("33", &[][..]), ("44", &[1]), ("55", &[1])] {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}
