@@ -11,3 +11,6 @@
 **Test.** `part_numbers::a_short_last_group_matches_with_its_zeros`.
 
 **Cost.** One more term for each such number.
+
+**Second round.** The phrase `"095"` still missed `760-095`, because phrases, negations and synonyms
+built their key without the zeros. They now pad it too. The same test covers the phrase.

@@ -51,6 +51,12 @@ pub fn canonicalize_code<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut
     }
 }
 
+/// Whether [`canonicalize_code`] omits the end of `pieces`.
+pub fn is_code_truncated<'a>(pieces: impl Iterator<Item = &'a str> + Clone) -> bool {
+    pieces.clone().map(str::len).sum::<usize>() > MAX_KEY_CHARACTERS
+        && has_characters(pieces, MAX_KEY_CHARACTERS + 1)
+}
+
 /// Unlike the method of `char`, this has no branch between ASCII letters and digits.
 #[inline]
 fn is_alphanumeric(character: char) -> bool {

@@ -90,9 +90,15 @@ pub struct TokenList {
     next_gap: Gap,
     /// Whether the tokenizer has stop words, whatever the text has.
     uses_stop_words: bool,
+    has_truncated_token: bool,
 }
 
 impl TokenList {
+    /// Whether a token of the text is longer than [`MAX_WORD_BYTES`].
+    pub fn has_truncated_token(&self) -> bool {
+        self.has_truncated_token
+    }
+
     pub fn len(&self) -> usize {
         self.tokens.len()
     }
@@ -139,6 +145,7 @@ impl TokenList {
     fn push_token(&mut self, kind: TokenKind, [text_start, text_end, start, end]: [usize; 4]) {
         let mut length = text_end - text_start;
         if length > MAX_WORD_BYTES {
+            self.has_truncated_token = true;
             length = self.normalized[text_start..].floor_char_boundary(MAX_WORD_BYTES);
         }
         self.tokens.push(StoredToken {
@@ -230,6 +237,7 @@ impl Tokenizer {
         list.tokens.clear();
         list.normalized.clear();
         list.next_gap = Gap::Hard;
+        list.has_truncated_token = false;
         list.uses_stop_words = !self.0.stop_words.is_empty();
         let mut start = 0;
         if let Some(automaton) = &self.0.patterns {

@@ -57,7 +57,8 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
     }
     builder.add_title();
     add_code_spans(text, &mut builder.query);
-    Query { is_degraded: builder.budget.is_exhausted, ..builder.query }
+    let is_degraded = builder.budget.is_exhausted || text.tokens.has_truncated_token();
+    Query { is_degraded, ..builder.query }
 }
 
 impl Builder<'_> {

@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
-    is_code_token, is_named_code, pad_partial_key, write_literal_head, write_spelling_hash,
+    is_code_token, is_code_truncated, is_named_code, pad_partial_key, write_literal_head,
+    write_spelling_hash,
 };
 use smallvec::SmallVec;
 
@@ -64,6 +65,7 @@ impl<'a> Span<'a> {
                     && key.bytes().filter(u8::is_ascii_digit).count() < MIN_CODE_KEY_BYTES)
         });
         let is_named_code = !key.is_empty() && !is_size && is_named_code(tokens.clone());
+        let is_truncated = is_code_truncated(tokens.clone().map(|token| token.text));
         let bounds =
             tokens.map(|token| token.start..token.end).reduce(|first, last| first.start..last.end);
         let is_last = last + 1 == text.terms.len();
@@ -75,6 +77,7 @@ impl<'a> Span<'a> {
             spelling: &text.text[bounds.unwrap_or_default()],
             coverage: Coverage {
                 is_whole_query: first == 0 && is_last,
+                is_truncated,
                 ..Coverage::from_span(first, last)
             },
             is_unfinished: is_last && text.allows_prefix(),
@@ -155,7 +158,11 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     if !has_part_numbers && !span.is_named_code {
         return None;
     }
-    span.coverage = Coverage { is_whole_query: true, ..Coverage::from_span(0, 0) };
+    span.coverage = Coverage {
+        is_whole_query: true,
+        is_truncated: span.coverage.is_truncated,
+        ..Coverage::from_span(0, 0)
+    };
     let mut query =
         Query { alternatives: Vec::with_capacity(8), term_count: 1, ..Query::default() };
     span.add_whole_keys(Scope::PartNumbers, has_part_numbers, &mut query);
@@ -181,9 +188,12 @@ pub(super) fn add_quoted_part_number(
 ) {
     if !text.options.settings.part_number_attributes.is_empty() {
         let mut key = String::new();
-        canonicalize_code(phrase.words.iter().map(|(word, _)| word.as_str()), &mut key);
+        let words = phrase.words.iter().map(|(word, _)| word.as_str());
+        canonicalize_code(words.clone(), &mut key);
+        let coverage = Coverage { is_truncated: is_code_truncated(words.clone()), ..coverage };
         let term = format!("{key}{CODE_END}");
         query.add_term(coverage, (RespelledCode, Scope::PartNumbers), Namespace::Codes, term, true);
+        pad_partial_key(words, &mut key);
         query.add_term(
             coverage,
             (PartialCode, Scope::PartNumbers),

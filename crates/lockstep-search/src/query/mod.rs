@@ -114,6 +114,8 @@ pub struct Coverage {
     /// The title or a part number equals the query.
     pub is_whole_query: bool,
     pub is_negated: bool,
+    /// The key lacks the end of a long part number, so a match may be another part.
+    pub is_truncated: bool,
     /// Terms beside a short part number that could be groups of a longer one. The match counts only
     /// in a document that has them as words.
     pub neighbors: TermMask,

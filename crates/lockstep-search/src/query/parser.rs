@@ -100,8 +100,13 @@ impl Parser<'_> {
             is_prefix: false,
         };
         if let Some(group) = &mut self.group {
-            if token.kind != TokenKind::StopWord && self.parsed.budget.try_spend(1) {
+            if token.kind == TokenKind::StopWord {
+                return;
+            } else if self.parsed.budget.try_spend(1) {
                 group.term.get_or_insert(term).last_token = index;
+            } else if group.is_negated {
+                // The start of a negation would remove documents that the whole one keeps.
+                group.term = None;
             }
             return;
         }
@@ -141,6 +146,15 @@ impl Parser<'_> {
             self.parsed.terms.push(term);
         } else {
             self.parsed.budget.is_exhausted = true;
+            // A hit needs every phrase, so one replaces the last word or number.
+            let terms = &mut self.parsed.terms;
+            if term.kind == TermKind::Phrase
+                && let Some(index) = terms.iter().rposition(|it| it.kind != TermKind::Phrase)
+            {
+                terms.remove(index);
+                terms.push(Term { gap: Gap::Hard, ..term });
+                terms[index].gap = Gap::Hard;
+            }
         }
         self.gap = Gap::None;
     }

@@ -13,6 +13,7 @@ mod harness;
 mod nested_numbers;
 mod parameters;
 mod part_numbers;
+mod query_limits;
 mod relevance_cases;
 mod request_cost;
 mod samples;

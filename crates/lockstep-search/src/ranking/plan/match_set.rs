@@ -100,6 +100,16 @@ impl Counter<'_> {
         Ok(self.count_union(sets, 1, |set| set.collect_union(&is_selected))? > 0)
     }
 
+    /// Any long query has a truncated key, which changes the answer only if a document has it.
+    fn has_truncated_match(
+        &mut self,
+        query: &Query,
+        sets: &[SourceSet<'_>],
+    ) -> Result<bool, WorkError> {
+        Ok(query.alternatives.iter().any(|it| it.coverage.is_truncated)
+            && self.has_document(sets, |source| source.coverage.is_truncated)?)
+    }
+
     /// Whether few enough documents have `term` for it to be a misspelling. A large catalog repeats
     /// its misspellings, so the limit is half the square root of the document count.
     fn is_rare(&mut self, sets: &[SourceSet<'_>], term: usize) -> Result<bool, WorkError> {
@@ -152,7 +162,7 @@ impl<'a> MatchSet<'a> {
             known,
             complete: None,
         };
-        if let Some(query) = text.build_part_number_query() {
+        if let Some(mut query) = text.build_part_number_query() {
             let (whole, others) = query
                 .alternatives
                 .split_at(query.alternatives.partition_point(|it| it.coverage.is_whole_query));
@@ -160,6 +170,7 @@ impl<'a> MatchSet<'a> {
             if counter.has_document(&this.sets, |_| true)? {
                 expand_alternatives(others, &mut this.sets);
                 this.finish_sources(1);
+                query.is_degraded |= counter.has_truncated_match(&query, &this.sets)?;
                 return Ok(Self {
                     query: query.into(),
                     rule: MatchRule { term_count: 1, required_terms: 1, max_missing_count: 0 },
@@ -172,6 +183,9 @@ impl<'a> MatchSet<'a> {
         expand_alternatives(&this.query.alternatives, &mut this.sets);
         this.sets.iter_mut().for_each(|set| set.require_neighbors(counter.scratch));
         this.sets.iter_mut().for_each(SourceSet::prefetch_sources);
+        if counter.has_truncated_match(&this.query, &this.sets)? {
+            Rc::make_mut(&mut this.query).is_degraded = true;
+        }
         if this.query.term_count > 0 {
             this.add_typos(strategy, &mut counter)?;
             this.finish_sources(this.query.term_count);
