@@ -44,6 +44,7 @@ pub struct Api {
     authenticator: auth::Authenticator,
     executor: Executor,
     search_admission: admission::SearchAdmission,
+    parse_budget: admission::parse_budget::ParseBudget,
     /// What all keys together are using.
     usage: Arc<admission::Usage>,
     connections: connections::ConnectionTable,
@@ -68,6 +69,7 @@ impl Api {
                 executor.share_paging_flag(),
             )?,
             executor,
+            parse_budget: admission::parse_budget::ParseBudget::new(&config.memory_budget),
             usage: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),

@@ -7,6 +7,7 @@
 //! - Each admission allows a few immediate refusals, so retries cannot take the CPU from searches.
 
 mod disconnects;
+pub(crate) mod parse_budget;
 mod queue;
 #[cfg(test)]
 mod tests;

@@ -1,5 +1,6 @@
 //! Who sent a request, and what that sender may do.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use lockstep_search::{ExcludedAttributes, Restrictions};
@@ -107,5 +108,16 @@ impl Access {
             restrictions.exclude_attributes(patterns);
         }
         Ok(restrictions)
+    }
+
+    /// Returns [`Self::get_restrictions`] as a function that parses each rule of the token once, so
+    /// that the queries of a multi-search share its filter.
+    pub(crate) fn memoize_restrictions(&self) -> impl FnMut(&str) -> ApiResult<Restrictions> {
+        let mut results_by_rule = HashMap::new();
+        move |index_uid| {
+            let rule = self.search_rules.as_ref().and_then(|rules| rules.find_rule(index_uid));
+            let entry = results_by_rule.entry(rule.map(std::ptr::from_ref));
+            entry.or_insert_with(|| self.get_restrictions(index_uid)).clone()
+        }
     }
 }

@@ -35,7 +35,7 @@ impl ReadExecutor for HttpRead<'_> {
     }
 
     async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Response> {
-        let Self { api, request, access, execute, .. } = self;
+        let Self { api, request, access, body, execute } = self;
         // The keys may have become current while the read waited.
         if access.is_err() {
             *access = request.authorize(api);
@@ -44,6 +44,7 @@ impl ReadExecutor for HttpRead<'_> {
             Ok(access) => &*access,
             Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
         };
+        let _parse_permit = api.parse_budget.acquire_permit(&request.head, body.len()).await;
         let permit = match request.acquire_search_permit(api, gate.has_waited()).await {
             Ok(permit) => permit,
             Err(error) if error.code == ErrorCode::TooManySearchRequests => {

@@ -33,6 +33,7 @@ async fn parse_read(
         _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
     };
     request.check_search_capacity(api)?;
+    let _permit = api.parse_budget.acquire_permit(&request.head, body.len()).await;
     let plan = parse(request, &body)?;
     Ok((body, plan))
 }

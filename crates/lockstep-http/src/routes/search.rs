@@ -127,9 +127,10 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
         min_task: searches.freshness,
         execute: Box::new(move |context| {
             let start_time = Instant::now();
+            let mut get_restrictions = context.access.memoize_restrictions();
             searches.apply_restrictions(|index_uid| {
                 context.access.check_body_index_uid(index_uid)?;
-                context.access.get_restrictions(index_uid)
+                get_restrictions(index_uid)
             })?;
             let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
             let (version, work) = (context.version, &context.request.work);

@@ -32,7 +32,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     }
 
     pub fn bind_expression(self, expression: &'w Expression) -> Node<'w> {
-        let bind_all = |operands: &'w [Expression]| {
+        let bind_all = |operands: &'w [Arc<Expression>]| {
             Vec::from_iter(operands.iter().map(|operand| self.bind_expression(operand)))
         };
         let operation = match expression {
@@ -77,7 +77,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     }
 
     /// Returns one interval for two on an attribute, unless different values may satisfy them.
-    fn bind_interval_pair(self, operands: &'w [Expression]) -> Option<Operation<'w>> {
+    fn bind_interval_pair(self, operands: &'w [Arc<Expression>]) -> Option<Operation<'w>> {
         let ([first, second], ..FLATTENED_TABLE_DEPTH) = (operands, self.depth) else {
             return None;
         };
@@ -157,7 +157,9 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
         while let Some(expression) = pending.pop() {
             match expression {
-                Expression::And(operands) | Expression::Or(operands) => pending.extend(operands),
+                Expression::And(operands) | Expression::Or(operands) => {
+                    pending.extend(operands.iter().map(Arc::as_ref))
+                }
                 Expression::Elements { path: parent, inner }
                     if strip_parent_path(path, parent).is_some() =>
                 {

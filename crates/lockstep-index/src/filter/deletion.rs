@@ -1,5 +1,7 @@
 //! The filter of a deletion. It is stricter than a search's, because a mistake cannot be undone.
 
+use std::sync::Arc;
+
 use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
@@ -43,7 +45,7 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
 impl Filter {
     /// Makes the filter match what it does in a task of cluster version 2.
     pub(crate) fn apply_version_2_rules(&mut self) {
-        let mut pending = vec![&mut self.0];
+        let mut pending = vec![Arc::make_mut(&mut self.0)];
         while let Some(expression) = pending.pop() {
             match expression {
                 Expression::Condition { condition: Condition::StartsWith(_, rule), .. } => {
@@ -54,7 +56,9 @@ impl Filter {
                 }
                 Expression::Condition { .. } => {}
                 Expression::Not(inner) | Expression::Elements { inner, .. } => pending.push(inner),
-                Expression::And(operands) | Expression::Or(operands) => pending.extend(operands),
+                Expression::And(operands) | Expression::Or(operands) => {
+                    pending.extend(operands.iter_mut().map(Arc::make_mut))
+                }
             }
         }
     }

@@ -12,6 +12,8 @@ mod node;
 mod parser;
 mod plan;
 
+use std::sync::Arc;
+
 use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
@@ -32,9 +34,9 @@ pub const MAX_FILTER_DEPTH: usize = 150;
 /// conditions on one attribute that `OR` joins.
 pub const MAX_CONDITION_COUNT: usize = 10_000;
 
-/// A parsed filter, independent of any index.
+/// A parsed filter, independent of any index. Clones and intersections share its conditions.
 #[derive(Clone, Debug, Hash)]
-pub struct Filter(Expression);
+pub struct Filter(Arc<Expression>);
 
 /// Every path is complete, also inside an element condition.
 #[derive(Clone, Debug, Hash)]
@@ -49,8 +51,8 @@ enum Expression {
         inner: Box<Expression>,
     },
     Not(Box<Expression>),
-    And(Vec<Expression>),
-    Or(Vec<Expression>),
+    And(Vec<Arc<Expression>>),
+    Or(Vec<Arc<Expression>>),
 }
 
 impl Filter {
@@ -88,12 +90,12 @@ impl Filter {
             }
             Ok(())
         })?;
-        Ok(Some(Self(expression)))
+        Ok(Some(Self(expression.into())))
     }
 
     /// Returns the filter that matches what both `self` and `other` match.
     pub fn intersect_with(self, other: Self) -> Self {
-        Self(Expression::And(vec![self.0, other.0]))
+        Self(Expression::And(vec![self.0, other.0]).into())
     }
 
     /// Calls `visit` with the full path of each condition, and with whether the condition depends
@@ -243,11 +245,15 @@ impl Expression {
             let previous = joined
                 .pop_if(|last| get_path(last).is_some() && get_path(last) == get_path(&operand));
             joined.push(match previous {
-                Some(previous) => Self::And(vec![previous, operand]),
+                Some(previous) => Self::And(vec![previous.into(), operand.into()]),
                 None => operand,
             });
         }
-        if joined.len() == 1 { joined.remove(0) } else { Self::And(joined) }
+        if joined.len() == 1 {
+            joined.remove(0)
+        } else {
+            Self::And(joined.into_iter().map(Arc::new).collect())
+        }
     }
 
     /// Also merges the equalities on one attribute into one `IN` list, and its `CONTAINS`
@@ -276,12 +282,16 @@ impl Expression {
                 (_, operand) => merged.push(operand),
             }
         }
-        if merged.len() == 1 { merged.remove(0) } else { Self::Or(merged) }
+        if merged.len() == 1 {
+            merged.remove(0)
+        } else {
+            Self::Or(merged.into_iter().map(Arc::new).collect())
+        }
     }
 
     /// Returns whether an object without attributes satisfies this expression.
     fn collect_negative_element_paths<'a>(&'a self, paths: &mut Vec<&'a str>) -> bool {
-        let mut count_matches = |operands: &'a [Self]| {
+        let mut count_matches = |operands: &'a [Arc<Self>]| {
             operands.iter().filter(|it| it.collect_negative_element_paths(paths)).count()
         };
         match self {
@@ -303,7 +313,7 @@ impl Expression {
             Self::Elements { .. } => true,
             Self::Condition { .. } | Self::Not(_) => false,
             Self::And(operands) | Self::Or(operands) => {
-                operands.iter().any(Self::has_element_condition)
+                operands.iter().any(|operand| operand.has_element_condition())
             }
         }
     }

@@ -46,7 +46,7 @@ impl MultiSearchRequest {
     /// Calls `authorize_index` for every index that the request names, and applies its result.
     pub fn apply_restrictions(
         &mut self,
-        authorize_index: impl Fn(&str) -> Result<Restrictions, ApiError>,
+        mut authorize_index: impl FnMut(&str) -> Result<Restrictions, ApiError>,
     ) -> Result<(), ApiError> {
         let federation = self.federation.as_ref();
         for (index_uid, names) in federation.iter().flat_map(|it| &it.facets_by_index) {

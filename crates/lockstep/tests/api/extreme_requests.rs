@@ -9,10 +9,11 @@ use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
 use lockstep_bench::workload::{Catalog, Mix};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
 use crate::support::*;
+use crate::tenant_tokens::sign_token;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<()> {
@@ -44,6 +45,56 @@ async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<
     cluster.verify_convergence().await
 }
 
+fn read_memory_kib(status_path: &str, label: &str) -> Result<usize> {
+    let status = std::fs::read_to_string(status_path)?;
+    let line = status.lines().find_map(|line| line.strip_prefix(label)).expect("Linux reports it");
+    Ok(line.trim().trim_end_matches(" kB").parse()?)
+}
+
+/// Sends `request_count` multi-searches at once with a tenant token, and returns by how many MiB the
+/// node's peak memory grew.
+async fn measure_multi_searches(
+    token_filter: &str,
+    queries: Vec<Value>,
+    request_count: usize,
+) -> Result<usize> {
+    let (cluster, master) = start_cluster(1, &["--memory-budget-bytes", "500000000"]).await?;
+    let settings = json!({"filterableAttributes": ["fits"]});
+    master.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let claims = json!({"searchRules": {"*": {"filter": token_filter}}});
+    let tenant = replace_credential(&master, Some(&sign_token(&key, "HS256", claims)))?;
+    let status_path = format!("/proc/{}/status", cluster.get_process_id(0).expect("the node runs"));
+    let (start_kib, body) = (read_memory_kib(&status_path, "VmHWM:")?, json!({"queries": queries}));
+    let requests =
+        (0..request_count).map(|_| tenant.send_json(Method::POST, "/multi-search", &body));
+    for response in futures::future::try_join_all(requests).await? {
+        response.into_success()?;
+    }
+    Ok(read_memory_kib(&status_path, "VmHWM:")?.saturating_sub(start_kib) >> 10)
+}
+
+/// Each condition has 7 bytes of text, and over 1 KB once it is parsed.
+fn create_element_filter(condition_count: usize) -> String {
+    format!("fits.{}.{{{}}}", "p".repeat(995), vec!["y>1"; condition_count].join(" OR "))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_filters_are_parsed_a_few_at_a_time() -> Result<()> {
+    let queries = vec![json!({"indexUid": "parts", "filter": create_element_filter(9000)}); 12];
+    let growth_mib = measure_multi_searches("fits = 1", queries, 12).await?;
+    assert!(growth_mib < 900, "the memory grew by {growth_mib} MiB");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_queries_of_a_multi_search_share_the_filter_of_their_token() -> Result<()> {
+    let queries = vec![json!({"indexUid": "parts"}); 500];
+    let growth_mib = measure_multi_searches(&create_element_filter(1000), queries, 1).await?;
+    assert!(growth_mib < 300, "the memory grew by {growth_mib} MiB");
+    Ok(())
+}
+
 /// The parsed filter of each search has 9 MB.
 #[tokio::test(flavor = "multi_thread")]
 async fn waiting_searches_hold_no_parsed_filters() -> Result<()> {
@@ -51,7 +102,7 @@ async fn waiting_searches_hold_no_parsed_filters() -> Result<()> {
     let (cluster, client) = start_cluster(1, &[]).await?;
     let settings = json!({"filterableAttributes": ["fits"]});
     let uid = client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
-    let filter = format!("fits.{}.{{{}}}", "p".repeat(995), vec!["y>1"; 8800].join(" OR "));
+    let filter = create_element_filter(8800);
     let body =
         json!({"filter": filter, "minTaskUid": uid + 1, "minTaskTimeoutMs": 60_000}).to_string();
     let status_path = format!("/proc/{}/status", cluster.get_process_id(0).expect("the node runs"));
@@ -64,10 +115,7 @@ async fn waiting_searches_hold_no_parsed_filters() -> Result<()> {
         client.get("/version").await?;
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    let status = std::fs::read_to_string(status_path)?;
-    let line =
-        status.lines().find_map(|line| line.strip_prefix("RssAnon:")).expect("Linux reports it");
-    let heap_kib: usize = line.trim().trim_end_matches(" kB").parse()?;
+    let heap_kib = read_memory_kib(&status_path, "RssAnon:")?;
     assert!(heap_kib < SEARCH_COUNT * 5000, "the heap has {heap_kib} KiB");
     let body = json!({"filter": filter});
     client.send_json(Method::POST, "/indexes/parts/search", &body).await?.into_success()?;
