@@ -223,14 +223,16 @@ impl Replicator {
         is_pipelined: bool,
     ) -> Result<(AppendReply, Process), RPCError<RaftTypes>> {
         let (peer, context) = (&self.peer, &self.peer.context);
-        // openraft sends the next heartbeat only after this one has ended.
-        let timeout = match request.entries.is_empty() && !is_pipelined {
-            true => context.config.raft.leader_lease,
-            false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
-        };
         let term = request.vote.leader_id.term;
         let (acknowledged_term, acknowledged) = *self.acknowledgement.lock();
         let acknowledged = acknowledged.filter(|_| acknowledged_term == term);
+        // openraft sends the next heartbeat or probe only after this one has ended. Entries follow a
+        // commit notification at once, and its timeout would interrupt them.
+        let is_blocking = self.next_heartbeat_at.is_some() || request.prev_log_id > acknowledged;
+        let timeout = match request.entries.is_empty() && !is_pipelined && is_blocking {
+            true => context.config.raft.leader_lease,
+            false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
+        };
         let message = AppendEntries {
             request,
             acknowledged,
