@@ -292,9 +292,8 @@ impl FaultInjector {
                 if random.sample_bool(0.5) {
                     host.stop_process(*now, outage, random);
                 }
-                let path = host.disk.lock_image().flip_bit(directory, random)?;
+                let path = host.flip_bit(directory, random)?;
                 tracing::info!(path, "bit flipped");
-                host.has_latent_log_damage |= directory == RAFT_DIRECTORY && host.process.is_some();
             }
             _ => {
                 let wrong_content = compute_hash(&random.generate_u64().to_le_bytes());
@@ -326,7 +325,7 @@ impl FaultInjector {
         (voter_count - 1) / 2
     }
 
-    fn update_damage_records(&mut self, simulation: &mut Simulation) {
+    pub fn update_damage_records(&mut self, simulation: &mut Simulation) {
         for host in &mut simulation.hosts {
             if host.has_latent_log_damage {
                 host.damaged_at_index = Some(simulation.checker.lock().get_committed_index());

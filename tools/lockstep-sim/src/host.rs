@@ -36,7 +36,8 @@ pub struct Host {
     pub damaged_at_index: Option<u64>,
     /// Whether the host ever lost data. It then counts toward every durability majority.
     pub was_damaged: bool,
-    /// Whether a bit has flipped in the log of the running process, which its next start may find.
+    /// Whether a bit has flipped in a store of the running process, so that its next start may
+    /// discard the log.
     pub has_latent_log_damage: bool,
     /// The fault with which the index of the next process starts.
     pub index_fault: Option<IndexFault>,
@@ -90,6 +91,14 @@ impl Host {
             has_latent_log_damage: false,
             index_fault: None,
         }
+    }
+
+    /// Flips a bit in a file whose path begins with `path_prefix`, and returns that path.
+    pub fn flip_bit(&mut self, path_prefix: &str, random: &SeededRandom) -> Option<String> {
+        let path = self.disk.lock_image().flip_bit(path_prefix, random)?;
+        // A log that has purged entries is unusable without the task store.
+        self.has_latent_log_damage |= path.contains(".redb") && self.process.is_some();
+        Some(path)
     }
 
     pub fn get_node(&self) -> Option<&Arc<Node>> {

@@ -7,6 +7,7 @@ use lockstep_tasks::Command;
 use super::{HOST_COUNT, SMALL_BODY_BYTES, list_links, run_cluster, run_scenario};
 use crate::config::format_host_name;
 use crate::environment::DiskImage;
+use crate::faults::FaultInjector;
 use crate::simulation::Simulation;
 
 /// Longer than the timeout after which a majority plus one voter is a quorum.
@@ -39,7 +40,7 @@ fn two_old_images_are_no_quorum_while_the_intact_voter_is_briefly_down() {
     });
 }
 
-/// The four see what they would see after a power loss from which the fifth voter never returns.
+/// The four see what they see in the next scenario (journal/bug-two-old-images.md).
 #[test]
 #[should_panic(expected = "left == right")]
 fn two_old_images_are_no_quorum_while_the_intact_voter_stays_down() {
@@ -47,6 +48,16 @@ fn two_old_images_are_no_quorum_while_the_intact_voter_stays_down() {
         simulation.hide_task(leader, &followers[..2], &followers[2..]);
         simulation.start_hosts(followers);
         simulation.assert_no_leader(LONG_WAIT);
+    });
+}
+
+#[test]
+fn two_rebooted_voters_resume_with_two_lagging_ones_while_the_fifth_stays_down() {
+    run_scenario(|simulation, leader, followers| {
+        followers[2..].iter().for_each(|index| simulation.kill_process(*index));
+        [leader, followers[0], followers[1]].iter().for_each(|i| simulation.crash_host(*i));
+        simulation.start_hosts(followers);
+        assert!(simulation.time_recovery() < LONG_WAIT);
     });
 }
 
@@ -88,8 +99,10 @@ fn rebooted_member_of_a_bare_majority_waits_for_an_operator() {
         let status = simulation.get_status(leader).quorum;
         assert!(!status.is_one_reboot_from_outage);
         followers[..3].iter().for_each(|index| simulation.crash_host(*index));
-        simulation.start_hosts(&followers[2..3]);
+        // Acknowledgements that were sent before the crashes may still commit an entry.
+        simulation.run_for_millis(50);
         let committed_index = simulation.checker.lock().get_committed_index();
+        simulation.start_hosts(&followers[2..3]);
         let barrier = simulation.call_node(leader, |node| async move {
             let term = node.consensus().get_view().term;
             node.consensus().confirm_leadership(term).await
@@ -247,5 +260,30 @@ fn rebooted_follower_commits_a_long_tail_without_an_election() {
         let duration = simulation.wait_until(|simulation| simulation.is_verified(followers[0]));
         assert!(duration < Duration::from_secs(1), "the verification took {duration:?}");
         assert_eq!(simulation.get_status(leader).term, term);
+    });
+}
+
+/// Seed 6858, in which the fault model counted this host as recovered and damaged two more disks.
+#[test]
+fn corrupt_task_store_of_a_running_node_counts_as_a_damaged_disk() {
+    run_scenario(|simulation, leader, followers| {
+        let mut faults = FaultInjector::new(&simulation.random);
+        simulation.wait_for_truncation();
+        let host = &mut simulation.hosts[followers[0]];
+        host.flip_bit("/data/tasks/state.redb", &simulation.random).unwrap();
+        host.damaged_at_index = Some(simulation.checker.lock().get_committed_index());
+        host.was_damaged = true;
+        simulation.time_completion(leader);
+        simulation.run_for_millis(500);
+        faults.update_damage_records(simulation);
+        assert!(simulation.hosts[followers[0]].damaged_at_index.is_some());
+
+        // With one more lost disk the damage is still a minority.
+        (0..HOST_COUNT).for_each(|index| simulation.crash_host(index));
+        simulation.replace_disk(followers[1], DiskImage::default());
+        let indexes = Vec::from_iter(0..HOST_COUNT);
+        simulation.start_hosts(&indexes);
+        simulation.wait_for_voters(&indexes);
+        simulation.time_recovery();
     });
 }

@@ -53,10 +53,3 @@ fn queued_writes_keep_their_order_under_clock_errors() {
         run_seed(seed).unwrap();
     }
 }
-
-/// A known issue, unless the run has left the fault model.
-#[test]
-#[should_panic(expected = "liveness after healing")]
-fn writes_resume_after_repeated_disk_losses() {
-    run_seed(6858).unwrap();
-}
