@@ -20,15 +20,33 @@ does not campaign while one has applied more, or votes and has a longer log. The
 **Cost.** After a reboot, an only voter whose flags name a stopped node accepts no write until that node
 starts, the flags change, or an operator trusts the disk. There is no cost in speed.
 
-## Still open
+## A founder that missed the growth
 
-Nodes cannot tell an old image from a reboot if every node that they know of shows the old state:
+Three founders grew to five voters while one was down. The other two were restored from earlier images,
+and the three elected a leader while the new voters were unreachable. Their disks, flags and messages
+were those of a cluster of three after a power loss, so that state must not arise.
 
-- Three founders grow to five voters while one founder is down. The other two are restored from earlier
-  images, and the three start while the new voters are unreachable. Their disks, flags and messages
-  are those of a cluster of three after a power loss, which must resume.
-  `two_images_from_before_growth_elect_no_leader_with_a_founder_that_missed_it` is expected to fail.
-  Growing only while every old voter runs would prevent it, but no dead voter could then be replaced
-  by a node with another name; that was not built.
+**Fix.** Only growth to an odd number of voters lets more disks fail. It now waits until every voter has
+the log, so each knows of the learner. A voter can still stop between that check and the promotion. A
+log with an even voter set and a waiting learner therefore assumes the larger minority in its quorums.
+A dead voter of three or five can still be replaced under another name: add one, then remove it.
+
+**Failed attempt.** With the check alone, or with the larger minority only for the first 10 s, a founder
+that stopped right after the check has four voters in its log, and the two images are enough to elect it.
+
+**Tests.** `two_images_from_before_growth_elect_no_leader_with_a_founder_that_missed_it`, which used to
+wait for the growth that is now refused, `growth_continues_once_a_dead_voter_is_removed` and
+`four_voters_with_a_pending_fifth_tolerate_two_old_images`.
+
+**Cost.** That growth waits for a dead voter's start or removal. Meanwhile three of four voters elect no
+leader if two of them have rebooted.
+
+## Limits
+
+Nodes cannot tell an old image from a reboot if every node that they know of shows the old state, and
+after a reboot they must resume:
+
+- A voter that was removed while it was down is started on its old disk, beside images of all the other
+  voters of its time.
 - The image of a single founder also restores its old flags, or was taken between a recovery and the
   first start.

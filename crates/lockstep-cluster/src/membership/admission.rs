@@ -9,7 +9,7 @@ use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::voters::{VoterChanges, find_role_blocker};
+use super::voters::{VoterChanges, find_absence_blocker, find_role_blocker};
 use crate::consensus::{AddressRecord, ClusterView, ConsensusError, Member, MembershipChange};
 use crate::node_context::NodeContext;
 
@@ -80,8 +80,11 @@ impl Admissions {
                 && view.leader_id.is_some()
             {
                 let is_waiting = member.is_voting != view.is_voter(view.node_id);
-                let blocker = is_waiting.then(|| find_role_blocker(&view, view.node_id));
-                self.node.consensus.set_membership_blocker(blocker.flatten());
+                let blocker = match is_waiting.then(|| find_role_blocker(&view, view.node_id)) {
+                    Some(None) => find_absence_blocker(&self.node, &view).await,
+                    blocker => blocker.flatten(),
+                };
+                self.node.consensus.set_membership_blocker(blocker);
             } else if self.node.endpoint.get_cluster_id().is_some() {
                 self.request_admission(view.node_id, &mut member).await;
             }

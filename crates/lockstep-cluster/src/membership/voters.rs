@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Request};
 use lockstep_tasks::Command;
@@ -100,6 +101,30 @@ pub(super) fn find_role_blocker(view: &ClusterView, node_id: NodeId) -> Option<S
         .or_else(|| find_shrink_blocker(view, &compute_requested_voters(view, node_id)))
 }
 
+/// Whether promoting `learner_id` lets the cluster tolerate one more faulty disk. Every voter must
+/// then have the log, because that many old images are a quorum with a voter that missed the growth.
+fn is_tolerance_raised(view: &ClusterView, learner_id: NodeId) -> bool {
+    let voter_count = compute_requested_voters(view, learner_id).len();
+    voter_count > collect_voters(view).len() && voter_count % 2 == 1
+}
+
+/// On a learner, names the voters for which the leader delays its promotion.
+pub(super) async fn find_absence_blocker(node: &NodeContext, view: &ClusterView) -> Option<String> {
+    is_tolerance_raised(view, view.node_id).then_some(())?;
+    let probes = view.list_other_voters().map(|(id, member)| async move {
+        let is_running = node.consensus.is_running_at(id, &member.address).await;
+        (!is_running).then(|| format!("`{}`", member.name))
+    });
+    let mut names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+    names.sort();
+    (!names.is_empty()).then(|| {
+        format!(
+            "growth to an odd number of voters needs every voter; start or remove {}",
+            names.join(", ")
+        )
+    })
+}
+
 pub(super) struct VoterChanges {
     pub node: Arc<NodeContext>,
     /// Held by the leader throughout each membership change.
@@ -136,6 +161,7 @@ impl VoterChanges {
         let mut members = self.node.consensus.list_responsive_members();
         members.retain(|_, log_index| *log_index >= Some(caught_up_index));
         let mut ids = Vec::from_iter(members.into_keys().chain([view.node_id]));
+        let has_every_voter = current_voters.iter().all(|id| ids.contains(id));
         // A demotion may lack its majority until a learner has replaced a lost voter.
         ids.sort_by_key(|id| view.is_voter(*id));
         for id in ids {
@@ -144,6 +170,7 @@ impl VoterChanges {
                 continue;
             }
             if find_role_blocker(&view, id).is_some()
+                || (is_tolerance_raised(&view, id) && !has_every_voter)
                 || (!view.is_voter(id) && !self.is_ready_to_vote(&view, id, caught_up_index).await)
             {
                 continue;

@@ -124,23 +124,55 @@ fn image_of_a_single_founder_waits_for_its_listed_peers() {
     run_cluster(1, |simulation, _, _| assert_image_from_before_growth_waits(simulation, false));
 }
 
-/// The three founders see what they would see after a power loss in a cluster that never grew.
+/// Two images of five disks are a minority, and would elect a leader with a founder that has missed
+/// the growth. The fifth voter therefore waits for that founder.
 #[test]
-#[should_panic(expected = "left == right")]
 fn two_images_from_before_growth_elect_no_leader_with_a_founder_that_missed_it() {
     run_cluster(3, |simulation, _, _| {
+        let has_voters = |simulation: &Simulation, count| {
+            let voter_sets = &simulation.get_node(0).consensus().get_view().voter_sets;
+            matches!(&voter_sets[..], [voters] if voters.len() == count)
+        };
         let images = [0, 1].map(|index| simulation.save_image(index));
         simulation.kill_process(2);
-        (0..2).for_each(|_| simulation.add_joining_host());
+        simulation.add_joining_host();
+        simulation.wait_until(|simulation| has_voters(simulation, 4));
+        simulation.add_joining_host();
+        simulation.run_steps(LONG_WAIT, |simulation| assert!(has_voters(simulation, 4)));
+        simulation.wait_for_blocker(4, "start or remove `n2`");
+
+        // The founder runs only until the leader has decided to promote the fifth voter.
+        simulation.start_hosts(&[2]);
         simulation.wait_until(|simulation| {
-            let voter_sets = &simulation.get_node(0).consensus().get_view().voter_sets;
-            matches!(&voter_sets[..], [voters] if voters.len() == 5)
+            let leader = simulation.get_node(simulation.find_leader().unwrap());
+            leader.read_state(|state| state.intended_voters().is_some())
+                || has_voters(simulation, 5)
         });
+        simulation.kill_process(2);
+        simulation.wait_until(|simulation| has_voters(simulation, 5));
         simulation.time_recovery();
         (3..5).for_each(|index| simulation.kill_process(index));
         (0..).zip(images).for_each(|(index, image)| simulation.restore_image(index, image));
         simulation.start_hosts(&[0, 1, 2]);
         simulation.assert_no_leader(LONG_WAIT);
+        simulation.start_hosts(&[3, 4]);
+        simulation.wait_for_voters(&[0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn growth_continues_once_a_dead_voter_is_removed() {
+    run_cluster(3, |simulation, _, _| {
+        for index in 0..2 {
+            simulation.hosts[index].config.join_addresses = vec![format_host_name(1 - index)];
+            simulation.restart_process(index);
+        }
+        simulation.time_recovery();
+        simulation.kill_process(2);
+        (0..2).for_each(|_| simulation.add_joining_host());
+        simulation.run_for_millis(5000);
+        simulation.call_node(0, async |node| node.remove_member("n2").await).unwrap();
+        simulation.wait_for_voters(&[0, 1, 3, 4]);
     });
 }
 

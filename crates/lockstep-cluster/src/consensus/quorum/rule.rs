@@ -30,6 +30,9 @@ pub struct Electorate {
     pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// Voters whose replacement is committed. No later quorum contains them.
     pub retired_ids: BTreeSet<NodeId>,
+    /// Whether a learner waits to enlarge the voter set. This log may lack its promotion, after
+    /// which a larger minority of the disks may be rolled back.
+    pub has_pending_growth: bool,
 }
 
 impl Electorate {
@@ -51,8 +54,12 @@ impl Electorate {
                 unverified_count += usize::from(reply == Some(Reply::Unverified));
                 replaced_count += usize::from(reply == Some(Reply::Replaced));
             }
-            let minority = voters.len().saturating_sub(1) / 2;
-            let rollback_limit = if tolerance == Tolerance::Single { 1 } else { minority };
+            let max_voter_count = voters.len() + usize::from(self.has_pending_growth);
+            let minority = max_voter_count.saturating_sub(1) / 2;
+            // The learner may have been promoted to an odd set, and then hides an entry too.
+            let single_limit = 1 + usize::from(self.has_pending_growth && max_voter_count % 2 == 1);
+            let rollback_limit =
+                if tolerance == Tolerance::Single { single_limit } else { minority };
             hiding_count +=
                 unverified_count.min(rollback_limit).min(minority.saturating_sub(replaced_count));
             granted_count > voters.len() / 2 && hiding_count <= voters.len() / 2
@@ -77,6 +84,7 @@ mod tests {
         let electorate = Electorate {
             voter_sets: vec![list_ids(|_| true)],
             retired_ids: list_ids(|c| c == 'd'),
+            has_pending_growth: false,
         };
         electorate.has_quorum(tolerance, |id| match replies.as_bytes()[id as usize] {
             b'v' | b'd' => Some(Reply::Verified),
@@ -97,6 +105,19 @@ mod tests {
         }
         for replies in ["", "vu-", "vr", "vd-", "vvu--", "vvur-", "vvrrr", "vvdd-"] {
             assert!(!has_quorum(replies, Tolerance::Single), "{replies}");
+        }
+    }
+
+    #[test]
+    fn four_voters_with_a_pending_fifth_tolerate_two_old_images() {
+        for has_pending_growth in [false, true] {
+            let voter_sets = vec![(0..4).collect()];
+            let electorate = Electorate { voter_sets, has_pending_growth, ..Default::default() };
+            let has_quorum = |reply_count| {
+                let get_reply = |id| (id < reply_count).then_some(Reply::Unverified);
+                electorate.has_quorum(Tolerance::Single, get_reply)
+            };
+            assert_eq!([has_quorum(3), has_quorum(4)], [!has_pending_growth, true]);
         }
     }
 

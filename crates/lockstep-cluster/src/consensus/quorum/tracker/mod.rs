@@ -372,12 +372,20 @@ impl QuorumTracker {
             let electorate = Arc::new(Electorate {
                 voter_sets: newest.get_joint_config().clone(),
                 retired_ids: list_replaced_voters(&applied),
+                has_pending_growth: has_pending_growth(newest),
             });
             let unapplied_index = unapplied.map(|(index, _)| index);
             *cached = CachedElectorate { key, unapplied_index, electorate };
         }
         cached.electorate.clone()
     }
+}
+
+/// Whether more nodes ask to vote than the older voter set has.
+fn has_pending_growth(membership: &Membership) -> bool {
+    let voting_members = membership.nodes().filter(|(_, member)| member.is_voting);
+    let names: BTreeSet<_> = voting_members.map(|(_, member)| &member.name).collect();
+    membership.get_joint_config().first().is_some_and(|voters| names.len() > voters.len())
 }
 
 /// Returns the voters of the older voter set whose name a member outside that set has too.

@@ -218,6 +218,7 @@ impl State {
         let electorate = Electorate {
             voter_sets: self.get_membership(collector).replaced.map(list_voters).into(),
             retired_ids: retired_nodes.map(|(id, _)| id).collect(),
+            has_pending_growth: false,
         };
         electorate.has_quorum(bounds.tolerance, |id| {
             match self.nodes[id as usize / 2].answers[round][id as usize % 2] {
