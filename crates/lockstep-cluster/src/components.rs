@@ -7,7 +7,7 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::IndexEngine;
 
 use crate::ClusterConfig;
-use crate::apply::{Applier, Checkpointer, DigestVerifier, Preparer, ResultExchange};
+use crate::apply::{Applier, ApplyHistory, Checkpointer, DigestVerifier, Preparer, ResultExchange};
 use crate::background_tasks::BackgroundTasks;
 use crate::clock::ClusterClock;
 use crate::consensus::Consensus;
@@ -52,6 +52,7 @@ impl ReplicaComponents {
             max_task_history: config.max_task_history,
             started_at: runtime.clock.get_boot_time(),
             clock: ClusterClock::new(&runtime, endpoint.clone(), consensus.clone()),
+            apply_history: Arc::new(ApplyHistory::new(config, &runtime)),
             runtime,
             endpoint,
             consensus,

@@ -6,6 +6,7 @@
 mod apply;
 mod background_tasks;
 pub mod backup;
+mod boot_record;
 mod clock;
 mod components;
 mod config;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use lockstep_payload::PayloadStore;
-use lockstep_runtime::{Endpoint, Runtime};
+use lockstep_runtime::{Endpoint, Priority, Runtime};
 use lockstep_tasks::{ApiKey, ApiKeyChange, PayloadStatus, TaskState, TaskSummary};
 use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
@@ -87,6 +87,7 @@ impl Node {
         let backups = BackupSource::start(&writer, &background_tasks);
         background_tasks.spawn_task(context.consensus.clone().run());
         background_tasks.spawn_with(&context, async |node| follow_membership(&node).await);
+        background_tasks.spawn_with(&context, async |node| limit_apply_history(&node).await);
         Ok(Arc::new(Self { context, writer, membership, backups, background_tasks }))
     }
 
@@ -260,4 +261,19 @@ fn set_payload_members(payloads: &PayloadStore, view: &ClusterView) {
         addresses.collect(),
         view.voter_sets.iter().flatten().copied().collect(),
     );
+}
+
+/// No earlier process has applied a task that is registered after this process's first read barrier.
+async fn limit_apply_history(node: &NodeContext) {
+    loop {
+        node.consensus.wait_for_view(|view| view.get_leader().is_some()).await;
+        if pass_read_barrier(node).await {
+            break;
+        }
+        tokio::time::sleep(node.config.raft.heartbeat_interval).await;
+    }
+    let task_count = node.read_state(TaskState::next_task_uid);
+    let history = node.replica.context.apply_history.clone();
+    let limit_tasks = move || history.limit_unrecorded_tasks(task_count);
+    node.runtime.run_blocking(Priority::Foreground, limit_tasks).await;
 }

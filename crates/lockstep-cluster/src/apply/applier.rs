@@ -261,10 +261,15 @@ impl Applier {
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
         let input = BatchInput { uid: batch.uid, engine_version, tasks };
+        let history = self.context.apply_history.clone();
         let result = self
             .context
             .call_engine(Priority::Foreground, move |engine| {
-                attempts.run_attempt(batch, || engine.stage_batch(&input))
+                let result = attempts.run_attempt(batch, || engine.stage_batch(&input))?;
+                if !is_finished {
+                    history.record_applied_task(result.position.task_uid);
+                }
+                Ok(result)
             })
             .await;
         let elapsed = self.context.get_time() - started_at;

@@ -9,20 +9,22 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lockstep_runtime::{Lane, Request};
+use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::TaskState;
 use lockstep_types::{AppliedPosition, BatchUid, NodeId, TaskUid};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::fence::{FenceTask, TaskExposure};
 use crate::consensus::ClusterView;
 use crate::replica::{
-    DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, count_tasks,
+    ApplierPhase, DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, count_tasks,
     verify_position,
 };
 
@@ -42,25 +44,6 @@ impl Request for CompareResult {
     type Response = bool;
     const SERVICE: &'static str = "replica.compare_result";
     const LANE: Lane = Lane::Control;
-}
-
-/// The wait for the members' answers to [`FenceTask`]. It is well below the write timeout.
-const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Serialize, Deserialize)]
-struct FenceTask(TaskUid);
-
-impl Request for FenceTask {
-    /// `false` if the receiver has already confirmed the task's batch.
-    type Response = bool;
-    const SERVICE: &'static str = "replica.fence_task";
-    const LANE: Lane = Lane::Control;
-}
-
-/// Fences `task_uid` on every member that answers. Returns `false` if one has confirmed it.
-pub(crate) async fn fence_task(context: &ReplicaContext, task_uid: TaskUid) -> bool {
-    let responses = context.call_members(&FenceTask(task_uid), FENCE_TIMEOUT).await;
-    !responses.values().any(|response| matches!(response, Ok(false)))
 }
 
 /// Whether the log has finished or failed the task.
@@ -106,32 +89,43 @@ fn iterate_peers<'a>(
 pub(crate) struct ResultExchange {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
-    /// Locked only inside `update_progress`, which orders a fence and a confirmation.
+    /// Grows only inside `update_progress`, which orders a fence and a confirmation.
     fenced_task_uids: Mutex<BTreeSet<TaskUid>>,
+    /// The tasks that a peer has confirmed, in any session of this process.
+    confirmed_task_count: AtomicU64,
 }
 
 impl ResultExchange {
     pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
-        let exchange = Arc::new(Self { context, state, fenced_task_uids: Mutex::default() });
+        let (fenced_task_uids, confirmed_task_count) = Default::default();
+        let exchange = Arc::new(Self { context, state, fenced_task_uids, confirmed_task_count });
         exchange.context.register_service(&exchange, Self::handle_comparison);
         exchange.context.register_service(&exchange, Self::handle_fence);
         exchange
     }
 
-    async fn handle_fence(self: Arc<Self>, FenceTask(task_uid): FenceTask) -> bool {
+    async fn handle_fence(self: Arc<Self>, FenceTask(task_uid): FenceTask) -> TaskExposure {
         let mut is_confirmed = false;
-        self.state.update_progress(|progress| {
-            let confirmed_count = self.state.get_serving_state().confirmed_batch_count;
-            is_confirmed = progress.unverified_reports.iter().any(|report| {
-                let position = report.result.position;
-                position.task_uid >= task_uid && position.batch_uid < confirmed_count
-            });
+        self.state.update_progress(|_| {
+            is_confirmed = task_uid < self.confirmed_task_count.load(Relaxed);
             if !is_confirmed {
                 self.fenced_task_uids.lock().insert(task_uid);
             }
             false
         });
-        !is_confirmed
+        if is_confirmed {
+            return TaskExposure::Confirmed;
+        }
+        let history = self.context.apply_history.clone();
+        let is_stopped = self.state.get_phase() == ApplierPhase::Stopped;
+        let get_exposure = move || history.get_exposure(task_uid, is_stopped);
+        self.context.runtime.run_blocking(Priority::Foreground, get_exposure).await
+    }
+
+    fn includes_fenced_task(&self, state: &TaskState, position: AppliedPosition) -> bool {
+        let mut fenced_uids = self.fenced_task_uids.lock();
+        fenced_uids.retain(|uid| !is_task_decided(state, *uid));
+        fenced_uids.range(..=position.task_uid).next().is_some()
     }
 
     async fn handle_comparison(self: Arc<Self>, CompareResult(position): CompareResult) -> bool {
@@ -149,11 +143,12 @@ impl ResultExchange {
         let mut is_match = false;
         self.context.consensus.read_state(|state| {
             self.state.update_progress(|progress| {
-                let mut fenced_uids = self.fenced_task_uids.lock();
-                fenced_uids.retain(|uid| !is_task_decided(state, *uid));
                 is_match = progress.has_unverified_result(position)
-                    && fenced_uids.range(..=position.task_uid).next().is_none()
+                    && !self.includes_fenced_task(state, position)
                     && !progress.includes_failed_task(state);
+                if is_match {
+                    self.confirmed_task_count.fetch_max(position.task_uid + 1, Relaxed);
+                }
                 is_match && self.state.confirm_batches(progress, position)
             })
         });
@@ -166,6 +161,13 @@ impl ResultExchange {
         peer_id: NodeId,
         position: AppliedPosition,
     ) -> Option<NodeId> {
+        // The request would confirm the task on a peer that the fence has not reached.
+        if self.context.consensus.read_state(|state| {
+            self.includes_fenced_task(state, position)
+                || self.state.get_progress().includes_failed_task(state)
+        }) {
+            return None;
+        }
         let view = self.context.consensus.get_view();
         let (address, request) = (&view.members.get(&peer_id)?.address, CompareResult(position));
         let call =

@@ -5,6 +5,8 @@ mod applier;
 mod attempts;
 mod checkpointer;
 mod exchange;
+mod fence;
+mod history;
 mod peer_batches;
 mod preparer;
 mod restorer;
@@ -13,6 +15,8 @@ mod verifier;
 
 pub(crate) use applier::Applier;
 pub(crate) use checkpointer::Checkpointer;
-pub(crate) use exchange::{ResultExchange, fence_task};
+pub(crate) use exchange::ResultExchange;
+pub(crate) use fence::fence_task;
+pub(crate) use history::ApplyHistory;
 pub(crate) use preparer::{Preparer, TaskCost};
 pub(crate) use verifier::DigestVerifier;

@@ -13,6 +13,7 @@ use lockstep_types::{EngineError, IndexEngine, NodeId};
 use tokio::time::Instant;
 
 use super::ReplicaConfig;
+use crate::apply::ApplyHistory;
 use crate::clock::ClusterClock;
 use crate::consensus::{ClusterView, Consensus};
 
@@ -26,6 +27,7 @@ pub(crate) struct ReplicaContext {
     pub max_task_history: u64,
     pub runtime: Runtime,
     pub clock: Arc<ClusterClock>,
+    pub apply_history: Arc<ApplyHistory>,
     pub endpoint: Endpoint,
     pub consensus: Consensus,
     pub payloads: PayloadStore,

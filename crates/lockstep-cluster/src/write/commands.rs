@@ -57,14 +57,10 @@ async fn check_task_is_unconfirmed(
     match needs_fence {
         // A task that is registered meanwhile would be failed without a fence.
         None => reject(ErrorCode::TaskNotFound, format!("Task `{task_uid}` not found.")),
-        Some(true) if !fence_task(&node.replica.context, task_uid).await => reject(
-            ErrorCode::BadRequest,
-            format!(
-                "Task `{task_uid}` cannot be failed: replicas have applied it, and searches \
-                 already show it."
-            ),
-        ),
-        Some(_) => Ok(()),
+        Some(true) => fence_task(&node.replica.context, task_uid).await.or_else(|cause| {
+            reject(ErrorCode::BadRequest, format!("Task `{task_uid}` cannot be failed: {cause}."))
+        }),
+        Some(false) => Ok(()),
     }
 }
 

@@ -1,5 +1,7 @@
 //! `cluster fail-task` for a task that a replica has already applied.
 
+use lockstep_types::{ApiError, TaskUid};
+
 use super::*;
 
 /// The follower's oldest unfinished batch is unaffected, and its newest contains the failed task. A
@@ -90,19 +92,81 @@ fn peers_do_not_confirm_a_fenced_task() {
     });
 }
 
-/// A known bug: a confirmation is kept only in memory (journal/bug-fail-task-reverts-served-task.md).
+impl Simulation {
+    fn fail_task(&mut self, index: usize, task_uid: TaskUid) -> Result<(), ApiError> {
+        self.call_node(index, async move |node| node.fail_task(task_uid).await)
+    }
+
+    /// Returns an unfinished task that only the hosts `applying` apply.
+    fn send_stalled_write(&mut self, leader: usize, applying: &[usize]) -> TaskUid {
+        for index in (0..self.hosts.len()).filter(|index| !applying.contains(index)) {
+            self.get_process(index).engine.set_batches_stalled(true);
+        }
+        let task_uid = self.send_write(leader, SMALL_BODY_BYTES);
+        self.wait_until(|simulation| {
+            simulation.get_node(leader).read_state(|state| state.get_task(task_uid).is_some())
+                && applying.iter().all(|index| simulation.count_published_tasks(*index) > task_uid)
+        });
+        task_uid
+    }
+
+    fn start_without_batches(&mut self, index: usize) {
+        self.hosts[index].resume_at = self.now;
+        self.wait_until(|simulation| simulation.hosts[index].process.is_some());
+        self.get_process(index).engine.set_batches_stalled(true);
+        self.run_for_millis(1000);
+    }
+
+    fn assert_failure_is_refused(&mut self, index: usize, task_uid: TaskUid) {
+        let error = self.fail_task(index, task_uid).expect_err("a served task was failed");
+        assert!(error.message.contains("searches may have shown it"), "{}", error.message);
+    }
+}
+
 #[test]
-#[should_panic(expected = "a served task was failed")]
 fn served_task_cannot_be_failed_after_its_replicas_have_crashed() {
     run_cluster(5, |simulation, leader, followers| {
-        for index in [leader, followers[0], followers[1]] {
-            simulation.get_process(index).engine.set_batches_stalled(true);
-        }
-        let task_uid = simulation.send_write(leader, SMALL_BODY_BYTES);
-        simulation
-            .wait_until(|simulation| simulation.count_published_tasks(followers[2]) > task_uid);
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
         followers[2..].iter().for_each(|index| simulation.crash_host(*index));
-        let result = simulation.call_node(leader, async move |node| node.fail_task(task_uid).await);
-        assert!(result.is_err(), "a served task was failed");
+        simulation.assert_failure_is_refused(leader, task_uid);
+        for &index in &followers[2..] {
+            simulation.start_without_batches(index);
+            simulation.assert_failure_is_refused(leader, task_uid);
+        }
+    });
+}
+
+#[test]
+fn served_task_cannot_be_failed_after_its_processes_have_restarted() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        followers[2..].iter().for_each(|index| simulation.kill_process(*index));
+        followers[2..].iter().for_each(|index| simulation.start_without_batches(*index));
+        simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
+
+#[test]
+fn unapplied_task_can_be_failed_with_one_member_down_and_the_others_restarted() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &[]);
+        simulation.crash_host(followers[0]);
+        for &index in &followers[1..] {
+            simulation.kill_process(index);
+            simulation.start_without_batches(index);
+        }
+        simulation.fail_task(leader, task_uid).unwrap();
+    });
+}
+
+#[test]
+fn unapplied_task_can_be_failed_once_one_of_two_dead_members_is_removed() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &[]);
+        followers[..2].iter().for_each(|index| simulation.crash_host(*index));
+        simulation.assert_failure_is_refused(leader, task_uid);
+        let name = simulation.hosts[followers[0]].config.name.clone();
+        simulation.call_node(leader, async move |node| node.remove_member(&name).await).unwrap();
+        simulation.fail_task(leader, task_uid).unwrap();
     });
 }
