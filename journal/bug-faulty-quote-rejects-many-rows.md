@@ -15,3 +15,7 @@ If invalid records enclose more than 10 lines that read as rows, the file is ref
 
 **Cost.** Such a file must be corrected before any row is imported. Rows with line breaks are parsed
 once more. Not measured.
+
+**Follow-up.** Another model tester found that `P1,"Pro" kit,1` counted as open, so a later inch mark
+refused the file. A record that is a complete row is no longer closed by one whose quote has an
+explanation in its own line (`complete_rows_with_faulty_quotes_are_not_joined`).

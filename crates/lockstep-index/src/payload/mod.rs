@@ -7,6 +7,7 @@ mod charset;
 mod csv;
 mod documents;
 mod json;
+mod json_errors;
 mod rows;
 mod validator;
 

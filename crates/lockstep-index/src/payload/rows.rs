@@ -7,6 +7,7 @@ use std::ops::Range;
 use lockstep_types::{ApiError, DocumentFormat};
 
 use super::csv::{CsvHeader, CsvRules, join_misquoted_rows, respell_row};
+use super::json_errors::correct_record_bounds;
 use super::{CharsetDecoder, FormatSplitter, RecordConverter, Splitter, TextPosition};
 use crate::document::SyntaxError;
 
@@ -145,19 +146,22 @@ fn split_records(
     }
     let (mut records, mut offset) = (Vec::new(), 0);
     let (mut start_position, mut start_offset) = (TextPosition::default(), 0);
+    let describe_error =
+        |error| TextPosition::default().describe_error(options.format, bytes, error);
     loop {
         let (range, split_error) = match splitter.find_record(bytes, &mut offset, true) {
             Ok(None) => break,
-            Ok(Some(range)) => (range, None),
+            Ok(Some(range)) => {
+                correct_record_bounds(options.format, bytes, range).map_err(describe_error)?
+            }
             Err(error) if splitter.can_skip_line() => {
                 let start = offset;
                 offset += measure_invalid_record(&bytes[start..], options.format);
                 (start..offset, Some(Box::new(error)))
             }
-            Err(error) => {
-                return Err(TextPosition::default().describe_error(options.format, bytes, error));
-            }
+            Err(error) => return Err(describe_error(error)),
         };
+        offset = range.end;
         start_position = start_position.advance_over(&bytes[start_offset..range.start]);
         start_offset = range.start;
         records.push(Record { range, split_error, start_position });
@@ -165,9 +169,7 @@ fn split_records(
     Ok(match splitter.into_csv_header() {
         Some(mut header) => {
             header.allow_text(&options.mixed_attributes);
-            let records = join_misquoted_rows(&header, bytes, records).map_err(|error| {
-                TextPosition::default().describe_error(options.format, bytes, error)
-            })?;
+            let records = join_misquoted_rows(&header, bytes, records).map_err(describe_error)?;
             (records, Some(header))
         }
         None => (records, None),
@@ -176,7 +178,7 @@ fn split_records(
 
 /// Returns the length of the first line. In NDJSON that includes the indented and closing lines
 /// after it, whose objects are nested values.
-fn measure_invalid_record(input: &[u8], format: DocumentFormat) -> usize {
+pub(super) fn measure_invalid_record(input: &[u8], format: DocumentFormat) -> usize {
     let is_continued = |offset: &usize| {
         let next_byte = input[*offset..].iter().find(|byte| !b"\r\n".contains(byte));
         format == DocumentFormat::Ndjson && next_byte.is_some_and(|byte| b" \t]}".contains(byte))

@@ -257,10 +257,19 @@ proptest! {
             expected.push(json!({ "id": id.to_string(), "name": name }).to_string());
         }
         let result = ingest_payload(CSV, &payload);
-        if cells.iter().any(|cell| has_joined_rows(cell, &delimiter)) {
+        if cells.iter().any(|cell| has_joined_rows(cell, &delimiter) || has_ditto_marks(cell, &delimiter)) {
             prop_assert!(result.unwrap_err().message.contains("each a complete row"));
         } else {
             prop_assert_eq!(result.unwrap(), expected);
         }
     }
+}
+
+/// Whether `cell`, quoted in the second of two columns, reads as rows that end in a ditto mark.
+fn has_ditto_marks(cell: &str, delimiter: &str) -> bool {
+    let mut lines = cell.split(['\r', '\n']).filter(|line| !line.is_empty());
+    cell.starts_with(['\r', '\n'])
+        && cell.ends_with(delimiter)
+        && lines.clone().any(|line| line != delimiter)
+        && lines.all(|line| line.matches(delimiter).count() == 1)
 }

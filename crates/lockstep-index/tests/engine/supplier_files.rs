@@ -82,6 +82,8 @@ fn a_batch_of_version_2_keeps_its_csv_rules() {
     for (payload, expected) in [
         ("id;price:number\nA1;$ 1.049\nA2;2,50\nA3;3", r#"{"id":"A1","price":1.049}"#),
         ("id;price:number\nA1;1.049", r#"{"id":"A1","price":1.049}"#),
+        ("id,a:number,b\nA,1.049,\"2,50\"", r#"{"id":"A","a":1.049,"b":"2,50"}"#),
+        ("id,a\nA,\"\nB,\"\n", r#"{"id":"A","a":"\nB,"}"#),
         ("id;price :number\nA1;2", r#"{"id":"A1","price ":2}"#),
         ("id;price\nGesamtergebnis;2", r#"{"id":"Gesamtergebnis","price":"2"}"#),
         ("id; price\nid; price ", r#"{"id":"id","price":"price "}"#),
@@ -335,4 +337,58 @@ fn no_object_inside_an_invalid_ndjson_record_becomes_a_row() {
         "{\"id\": \"K1\", \"name\": \"15\" kit\", \"parts\": [\n  {\"id\": \"B1\"}\n]}";
     let rows = list_rows(Ndjson, format!("{invalid_record}\n{{\"id\":3}}").as_bytes());
     assert_eq!(rows, [(1, Err(invalid_record.into())), (4, Ok("{\"id\":3}".into()))]);
+}
+
+#[test]
+fn an_unpaired_json_quote_does_not_join_records() {
+    for invalid_line in [r#"{"id":1,"name":"Hose 1/2""}"#, r#"{"id":1,"name":"Hose}"#] {
+        let lines = [invalid_line, r#"{"id":2}"#, invalid_line, r#"{"id":"},{"}"#];
+        let expected =
+            [Err(lines[0].into()), Ok(lines[1].into()), Err(lines[2].into()), Ok(lines[3].into())];
+        assert_eq!(
+            list_rows(Ndjson, lines.join("\r\n").as_bytes()),
+            Vec::from_iter((1..).zip(expected))
+        );
+    }
+}
+
+#[test]
+fn no_part_of_an_invalid_ndjson_record_becomes_a_row() {
+    for separator in ["", "\n  "] {
+        let invalid_record = format!(r#"{{"id":1,"size":{{"width":1}}}},{separator}"price":3}}"#);
+        let rows = list_rows(Ndjson, format!("{invalid_record}\n{{}} {{}}\nx").as_bytes());
+        assert_eq!(rows[0], (1, Err(invalid_record)));
+        assert!(matches!(rows[1..], [(_, Ok(_)), (_, Ok(_)), (_, Err(_))]), "{rows:?}");
+    }
+}
+
+#[test]
+fn complete_rows_with_faulty_quotes_are_not_joined() {
+    for (first_name, last_name, valid_count) in
+        [("\"Pro\" kit", "Hose 1/2\"", 16), ("\"Hose 1/2\"\"", "\"Hose 3/8\", black\"", 15)]
+    {
+        let valid_rows = "A1,Nut,2\n".repeat(15);
+        let file = format!("id,name,price\nA0,{first_name},1\n{valid_rows}B1,{last_name},3\n");
+        let rows = list_rows(CSV, file.as_bytes());
+        assert_eq!(rows.iter().filter(|(_, row)| row.is_ok()).count(), valid_count, "{first_name}");
+    }
+}
+
+#[test]
+fn ditto_marks_and_padded_amounts_do_not_hide_joined_rows() {
+    assert_refused("id\tbrand\tprice\nA\t\"\t1.50\nB\t\"\t2.50\n", "ditto mark", 2);
+    assert_refused("id,price,brand\r\nA,1.50,\"\r\nB,2.50,\"\r\n", "ditto mark", 2);
+    let payload = "id,name,price\nA,\"Pad, $1.50 \nC,Disc, $3.50 \nB,Hose 1/2\", $2.50 \n";
+    assert_refused(payload, "probably not closed", 2);
+    for cell in ["\n", "\nPad, front\n"] {
+        ingest_payload(CSV, &format!("id,name\nA,\"{cell}\"\n")).unwrap();
+    }
+}
+
+#[test]
+fn a_decimal_comma_in_a_string_column_removes_the_default_point() {
+    assert_refused("id,price:number,deposit\nA,1.049 €,\"2,50 €\"", "1.049 or 1049", 2);
+    for rows in ["A,1.049,2,\"1,2\"", "A,1.049,2.5,\"10,12\""] {
+        ingest_payload(CSV, &format!("id,weight:number,price:number,sizes\n{rows}")).unwrap();
+    }
 }

@@ -88,3 +88,22 @@ async fn a_faulty_quote_does_not_reject_many_valid_rows() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_undecided_number_gets_no_value_in_the_rejects_file() -> Result<()> {
+    let shop = Shop::start().await?;
+    let content = b"id,price:number\nA1,5\nA2,1.049\nTotal,\"1.054,00\"\n";
+    let rejects = String::from_utf8(import_valid_rows(&shop, content, "--index new").await?)?;
+    let (corrected, _) = rejects.split_once("Total").unwrap();
+    shop.assert_refused(corrected, "--index new", "1.049 or 1049").await
+}
+
+#[tokio::test]
+async fn an_unpaired_quote_does_not_skip_the_valid_elements_of_an_array() -> Result<()> {
+    let shop = Shop::start().await?;
+    let flags =
+        format!("--index new --skip-invalid {}/other.json", shop.directory.path().display());
+    let content = r#"[{"id":1},{"id":2,"size":"1/2""},{"id":3},{"id":4,"size":"3/4""}]"#;
+    shop.assert_file_refused("a.json", content, &flags, "quote that is not escaped").await?;
+    shop.import("a.json", r#"[{"id":1,"text":"},{"}]"#, &flags).await.map(drop)
+}

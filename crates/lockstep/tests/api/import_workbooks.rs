@@ -278,3 +278,61 @@ async fn a_rejects_file_neither_converts_a_code_nor_loses_a_type() -> Result<()>
     assert!(std::fs::read_to_string(&path)?.ends_with("A2,0451,\n"));
     Ok(())
 }
+
+#[tokio::test]
+async fn the_rejects_header_leaves_stored_text_and_ids_untyped() -> Result<()> {
+    let shop = Shop::start().await?;
+    shop.store_documents(
+        "codes",
+        json!([{"id": 1, "stock": "12"}, {"id": "A2", "stock": "13", "price": 5}]),
+    )
+    .await?;
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_row(1, 0, [1, 6, 14])?.write_row(2, 1, ["7.5O", "tbd"])?)
+    })?;
+    let (path, flags) = (shop.directory.path().join("rejects.csv"), "--index codes --update");
+    shop.import("a.xlsx", workbook, &format!("{flags} --skip-invalid {}", path.display())).await?;
+    let corrected = std::fs::read_to_string(path)?.replace("7.5O,tbd", "7.5,0451");
+    shop.import("a.csv", corrected, flags).await?;
+    assert_eq!(shop.list_values("codes", "stock").await?, json!(["14", "0451"]));
+    assert_eq!(shop.list_values("codes", "price").await?, json!([6, 7.5]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn number_cells_and_booleans_do_not_replace_each_other() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index flags --update");
+    shop.store_documents("flags", json!([{"id": "A1", "price": 5, "stock": true}])).await?;
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 1, false)?))?;
+    shop.assert_file_refused("a.xlsx", workbook, flags, "expects a number").await?;
+    let workbook = build_workbook(|sheet| Ok(sheet.write(1, 2, 1)?))?;
+    shop.assert_file_refused("a.xlsx", &workbook, flags, "expects `true` or `false`").await?;
+    shop.import("a.xlsx", workbook, &format!("{flags} --map stock=stock:number")).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_mask_that_groups_thousands_keeps_the_value_of_a_number() -> Result<()> {
+    let (shop, format) = (Shop::start().await?, Format::new().set_num_format(r"[>=1000]0\.000;0"));
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_with_format(1, 1, 1049, &format)?.write(2, 1, "34.90")?)
+    })?;
+    shop.import("a.xlsx", workbook, "--index new --map price=price:number").await?;
+    assert_eq!(shop.list_values("new", "price").await?[0], 1049);
+    Ok(())
+}
+
+#[tokio::test]
+async fn decimals_groups_and_text_keep_their_format_in_an_id() -> Result<()> {
+    let shop = Shop::start().await?;
+    let [decimal, groups, text] =
+        ["00.0000", r"###\.###\.###", "\"SKU-\"@"].map(|code| Format::new().set_num_format(code));
+    let workbook = build_workbook(|sheet| {
+        sheet.write_with_format(0, 0, "id", &text)?.write_with_format(1, 0, "A3", &text)?;
+        sheet.write_row_with_format(2, 0, [3.046, 3.046], &decimal)?;
+        Ok(sheet.write_with_format(3, 0, 123_456_789, &groups)?)
+    })?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["SKU-A3", "03.0460", "123.456.789"]));
+    assert_eq!(shop.list_values("new", "price").await?[1], 3.046);
+    Ok(())
+}

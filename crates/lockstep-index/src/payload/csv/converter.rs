@@ -45,7 +45,9 @@ impl CsvConverter {
             if column.column_type == ColumnType::Number
                 && self.number_cells.get(position) == Some(&true)
             {
-                RawField { key: &column.key, value: cell }.append_to(&mut self.output);
+                // The text has the zeros of the cell's format.
+                let value = &cell.parse::<f64>().map_or_else(|_| cell.into(), |it| it.to_string());
+                RawField { key: &column.key, value }.append_to(&mut self.output);
             } else {
                 append_cell(header, column, cell, &mut self.output)?;
             }

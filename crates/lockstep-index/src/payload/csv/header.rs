@@ -54,6 +54,8 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) has_decimal_comma: bool,
     /// Whether a cell of any column proves a decimal point.
     pub(super) has_decimal_point: bool,
+    /// Whether a cell of a string column is an amount with a decimal comma.
+    pub(super) has_text_decimal_comma: bool,
     /// Whether the rules of version 2 may give other documents for a payload that `rules` accept.
     pub differs_in_version_2: bool,
 }
@@ -105,6 +107,7 @@ impl CsvHeader {
             rules,
             has_decimal_comma: false,
             has_decimal_point: false,
+            has_text_decimal_comma: false,
             differs_in_version_2,
         })
     }
@@ -123,7 +126,7 @@ impl CsvHeader {
     pub(super) fn create_parser(&self) -> RowParser {
         let mut parser = RowParser::new(self.delimiter);
         parser.skips_space = self.skips_space;
-        parser.checks_joined_rows = self.rules != CsvRules::Workbook;
+        parser.rules = self.rules;
         parser
     }
 
@@ -144,8 +147,12 @@ impl CsvHeader {
     }
 
     pub(super) fn clear_decimal_marks(&self) -> Self {
-        let mut header =
-            Self { has_decimal_comma: false, has_decimal_point: false, ..self.clone() };
+        let mut header = Self {
+            has_decimal_comma: false,
+            has_decimal_point: false,
+            has_text_decimal_comma: false,
+            ..self.clone()
+        };
         header.columns.iter_mut().for_each(|column| column.decimal_marks = DecimalMarks::default());
         header
     }
@@ -156,8 +163,12 @@ impl CsvHeader {
         if parser.get_cell_count() != self.columns.len() {
             return;
         }
+        let reads_text =
+            self.rules == CsvRules::Version3 && self.delimiter == b',' && !self.has_decimal_point;
         let pairs = self.columns.iter_mut().zip(parser.iterate_cell_bytes());
         for (position, (column, cell)) in pairs.enumerate() {
+            self.has_text_decimal_comma |=
+                reads_text && column.column_type == ColumnType::String && is_comma_amount(cell);
             if column.column_type != ColumnType::Number || number_cells.get(position) == Some(&true)
             {
                 continue;
@@ -188,7 +199,7 @@ impl CsvHeader {
     pub(super) fn has_default_point(&self) -> bool {
         let is_point_format = match self.rules {
             CsvRules::Version2 => true,
-            CsvRules::Version3 => self.delimiter == b',',
+            CsvRules::Version3 => self.delimiter == b',' && !self.has_text_decimal_comma,
             CsvRules::Workbook => false,
         };
         !self.has_decimal_comma && (is_point_format || self.has_decimal_point)
@@ -223,6 +234,16 @@ impl CsvRules {
             Self::Version3 | Self::Workbook => parse_spelling_by_digits(text),
         }
     }
+}
+
+/// Whether `cell` is `2,50`, `2,5 €` or the like. `2,5` is as likely a list.
+fn is_comma_amount(cell: &[u8]) -> bool {
+    memchr::memrchr(b',', cell)
+        .is_some_and(|offset| matches!(cell[offset + 1..], [b'0'..=b'9', _, ..]))
+        && matches!(
+            str::from_utf8(cell).ok().and_then(parse_spelling_by_digits),
+            Some(NumberSpelling::Unambiguous { decimal_mark: Some(DecimalMark::Comma), .. })
+        )
 }
 
 fn split_type(label: &str) -> Option<(&str, ColumnType)> {

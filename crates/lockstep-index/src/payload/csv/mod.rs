@@ -123,7 +123,7 @@ impl CsvSplitter {
             self.parser.skipped_space_count + 1 == self.parser.get_cell_count();
         let header =
             self.header.insert(CsvHeader::parse(&self.parser, &self.renamed_labels, self.rules)?);
-        self.parser.checks_joined_rows = self.rules != CsvRules::Workbook;
+        self.parser.rules = self.rules;
         if self.is_streaming {
             header.assume_decimal_points();
         }

@@ -140,6 +140,23 @@ impl DoubtfulRecord {
     }
 }
 
+/// Whether `text` is a complete row of a writer that never quotes, such as `A1,"Pro" kit,5`.
+fn has_paired_quotes(text: &[u8], header: &CsvHeader) -> bool {
+    let cells =
+        Vec::from_iter(text.split(|&byte| byte == header.delimiter).map(<[u8]>::trim_ascii));
+    let is_paired = |(column, cell): (usize, &&[u8])| {
+        match Vec::from_iter(cell.split(|&byte| byte == b'"'))[..] {
+            [[], _] => false,
+            // In the last column, no delimiter after an inch mark shows that the cell has ended.
+            [[], quoted, ..] => {
+                !(quoted.ends_with(b" ") || (column + 1 == cells.len() && ends_with_size(quoted)))
+            }
+            _ => true,
+        }
+    };
+    cells.len() == header.columns.len() && cells.iter().enumerate().all(is_paired)
+}
+
 /// Joins an invalid record that may leave a cell open with all records up to the one that closes it.
 /// Fails if the invalid records enclose more than `MAX_ENCLOSED_ROW_COUNT` possible rows.
 pub(in crate::payload) fn join_misquoted_rows(
@@ -163,6 +180,8 @@ pub(in crate::payload) fn join_misquoted_rows(
     }
     // The position in `joined` of the first invalid record that has an open cell.
     let mut open_position = None;
+    // The same for a record that also reads as a complete row, and whether `has_paired_quotes`.
+    let mut complete_record: Option<(usize, bool)> = None;
     let mut doubtful_record: Option<DoubtfulRecord> = None;
     for record in records {
         let text = &bytes[record.range.clone()];
@@ -183,7 +202,12 @@ pub(in crate::payload) fn join_misquoted_rows(
         {
             (closed_record, doubtful_record) = (None, None);
         }
-        let start_position = open_position
+        let is_paired = has_paired_quotes(text, header);
+        let is_unquoted_row = (is_valid || is_paired) && !scan.has_certain_end;
+        let complete_position = complete_record
+            .filter(|&(_, has_pairs)| !(scan.closes_own_cell || (has_pairs && is_unquoted_row)))
+            .map(|(position, _)| position);
+        let start_position = (open_position.into_iter().chain(complete_position).min())
             .filter(|_| scan.unmatched_end_column.is_some())
             .or(closed_record.map(|doubtful| doubtful.position));
         if let Some(position) = start_position {
@@ -194,13 +218,20 @@ pub(in crate::payload) fn join_misquoted_rows(
                            so the lines up to the next closing quote are one invalid row";
             first.split_error = Some(Box::new(SyntaxError::new(first.range.start, message)));
             open_position = scan.ends_in_quotes.then_some(position);
+            complete_record = None;
             doubtful_record =
                 Some(DoubtfulRecord { position, column: None, is_valid: false, seems_open: false });
             continue;
         }
         let is_incomplete = has_inner_quotes && scan.cell_count != column_count;
         if !is_valid && (scan.ends_in_quotes || is_incomplete) {
-            open_position.get_or_insert(joined.len());
+            let has_all_cells =
+                text.split(|&byte| byte == header.delimiter).count() >= column_count;
+            if is_paired || (has_all_cells && scan.has_doubled_end) {
+                complete_record.get_or_insert((joined.len(), is_paired));
+            } else {
+                open_position.get_or_insert(joined.len());
+            }
         } else if let Some(quote) = scan.doubtful_quote {
             doubtful_record = Some(DoubtfulRecord {
                 position: joined.len(),

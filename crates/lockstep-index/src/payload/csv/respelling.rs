@@ -11,6 +11,7 @@ use crate::{DecimalMark, NumberSpelling};
 
 /// Replaces each ambiguous number on which both `headers` agree by a spelling with one value. Fails
 /// if such a number belongs to no column, and would get another value without the other rows.
+/// An undecided number that could get a value there becomes text that names both, and stays invalid.
 pub(in crate::payload) fn respell_row<'a>(
     headers: [&CsvHeader; 2],
     row: &'a [u8],
@@ -34,7 +35,8 @@ pub(in crate::payload) fn respell_row<'a>(
     let mut parser = header.create_parser();
     if parser.parse_row(row, true).is_err() || parser.get_cell_count() != header.columns.len() {
         let cells = row.split(|byte| [header.delimiter, b'"', b'\r', b'\n'].contains(byte));
-        let mut numbers = cells.filter(|_| header.has_decimal_comma).filter_map(parse_ambiguous);
+        let has_comma = header.has_decimal_comma || header.has_text_decimal_comma;
+        let mut numbers = cells.filter(|_| has_comma).filter_map(parse_ambiguous);
         return match numbers.find(|(text, ..)| select_default_mark(text).is_some()) {
             None => Ok(row.into()),
             Some((text, ..)) => reject(format!(
@@ -44,6 +46,10 @@ pub(in crate::payload) fn respell_row<'a>(
         };
     }
 
+    // Number cells and respelled numbers show a decimal point that the source does not.
+    let may_gain_mark = header.rules == CsvRules::Workbook
+        || header.has_default_point()
+        || header.has_decimal_point;
     let respell_cell = |position: usize, column: &Column, cell: &[u8]| {
         let is_number_column = column.column_type == ColumnType::Number;
         let (text, point_json, comma_json) = is_number_column.then(|| parse_ambiguous(cell))??;
@@ -54,6 +60,9 @@ pub(in crate::payload) fn respell_row<'a>(
             _ if number_cells.get(position) == Some(&true) => (point_json, "."),
             [Some(DecimalMark::Point), Some(DecimalMark::Point)] => (point_json, "."),
             [Some(DecimalMark::Comma), Some(DecimalMark::Comma)] => (comma_json, ","),
+            _ if may_gain_mark || select_default_mark(&text).is_some() => {
+                return Some(format!("{point_json} or {comma_json}"));
+            }
             _ => return None,
         };
         // Four decimals cannot be a digit group.

@@ -2,7 +2,7 @@
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use super::reject;
+use super::{CsvRules, reject};
 use crate::document::SyntaxError;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::payload::{check_document_size, decode_utf8};
@@ -16,7 +16,8 @@ pub(super) struct RowParser {
     /// Whether a space after a delimiter belongs to the delimiter, as in `id, name`.
     pub skips_space: bool,
     pub skipped_space_count: usize,
-    pub checks_joined_rows: bool,
+    /// Selects the checks for joined rows.
+    pub rules: CsvRules,
     reader: Box<Reader>,
     content: Vec<u8>,
     cell_ends: Vec<usize>,
@@ -29,7 +30,7 @@ impl RowParser {
             delimiter,
             skips_space: true,
             skipped_space_count: 0,
-            checks_joined_rows: true,
+            rules: CsvRules::Version2,
             reader,
             content: vec![0; MAX_PLAIN_ROW_BYTES],
             cell_ends: Vec::new(),
@@ -122,7 +123,7 @@ impl RowParser {
     /// is then likely unclosed, and its closing one an inch mark in a later row.
     fn check_joined_rows(&self) -> Result<(), SyntaxError> {
         let last_column = self.get_cell_count() - 1;
-        if !self.checks_joined_rows
+        if self.rules == CsvRules::Workbook
             || last_column == 0
             || memchr::memchr2(b'\r', b'\n', self.get_content()).is_none()
         {
@@ -134,13 +135,30 @@ impl RowParser {
                 .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
                 .count()
         };
+        let count_with_padding = |line: &[u8]| {
+            let parts = line.split(|&byte| byte == self.delimiter).skip(1);
+            parts
+                .filter(|part| part.starts_with(b" ") == self.skips_space || is_padded_amount(part))
+                .count()
+        };
+        let is_version_3 = self.rules == CsvRules::Version3;
         for (column, cell) in self.iterate_cell_bytes().enumerate() {
+            if is_version_3 && self.is_between_ditto_marks(column, cell) {
+                return reject(
+                    "a quoted field spans lines that are each a complete row, so its quotes are \
+                     probably ditto marks (replace each by its value, or upload the file as JSON \
+                     if the lines are one value)",
+                );
+            }
             let lines = cell.split(|byte| b"\r\n".contains(byte));
             let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
-            if let [first, inner @ .., last] = lines.as_slice()
-                && count_delimiters(first) >= last_column - column
-                && inner.iter().all(|line| count_delimiters(line) == last_column)
-                && count_delimiters(last) == column
+            let [first, inner @ .., last] = lines.as_slice() else { continue };
+            let are_rows = |count_delimiters: &dyn Fn(&[u8]) -> usize| {
+                count_delimiters(first) >= last_column - column
+                    && inner.iter().all(|line| count_delimiters(line) == last_column)
+                    && count_delimiters(last) == column
+            };
+            if (are_rows(&count_delimiters) || (is_version_3 && are_rows(&count_with_padding)))
                 && (!inner.is_empty() || ends_with_size(last))
             {
                 return reject(format!(
@@ -152,6 +170,24 @@ impl RowParser {
             }
         }
         Ok(())
+    }
+
+    /// Whether the quotes around `cell` are each a whole cell in `column` of a complete row.
+    fn is_between_ditto_marks(&self, column: usize, cell: &[u8]) -> bool {
+        let is_boundary = |byte: &u8| [self.delimiter, b'\r', b'\n'].contains(byte);
+        if !(cell.first().is_some_and(is_boundary) && cell.last().is_some_and(is_boundary))
+            || cell.iter().all(is_boundary)
+        {
+            return false;
+        }
+        let last_column = self.get_cell_count() - 1;
+        let quoted_cell = [b"\"", cell, b"\""].concat();
+        let lines = quoted_cell.split(|byte| b"\r\n".contains(byte)).filter(|it| !it.is_empty());
+        let counts = lines.map(|line| memchr::memchr_iter(self.delimiter, line).count());
+        matches!(Vec::from_iter(counts)[..], [first, ref inner @ .., last]
+            if first == last_column - column
+                && last == column
+                && inner.iter().all(|&count| count == last_column))
     }
 
     pub fn get_cell_count(&self) -> usize {
@@ -173,6 +209,12 @@ impl RowParser {
         let starts = std::iter::once(&0).chain(&self.cell_ends);
         Ok(starts.zip(&self.cell_ends).map(move |(&start, &end)| &content[start..end]))
     }
+}
+
+/// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 `.
+fn is_padded_amount(text: &[u8]) -> bool {
+    matches!(text, [b' ', .., b' '])
+        && str::from_utf8(text).ok().and_then(crate::parse_number_spelling).is_some()
 }
 
 /// Whether a quote after `text` would be an inch mark.

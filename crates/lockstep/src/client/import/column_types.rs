@@ -238,11 +238,13 @@ pub(super) async fn infer_column_types(
             }
         }
     }
-    for (attribute, column) in columns.iter_mut().filter(|(_, column)| !column.has_cell_type) {
+    for (attribute, column) in &mut columns {
         let UntypedColumn { name, ref stored, has_literals, has_codes, .. } = *column;
         let suffix = if stored.has_kind(Number) { ":number" } else { ":boolean" };
         match stored.count_types() {
+            _ if rows.columns.contains(&format!("{name}{suffix}")) => continue,
             1 if !stored.has_kind(LiteralText) => {}
+            _ if column.has_cell_type => continue,
             2.. if has_literals && !has_codes => bail!(
                 "nothing was imported, because the stored values of `{attribute}` have several \
                  types; pass --map '{name}={attribute}{suffix}' or --map '{name}={attribute}:string'"

@@ -78,15 +78,19 @@ pub(super) async fn read_matched_rows(
             let causes = rows.rejected.iter().map(|row| (row.line, row.cause.clone()));
             read_options.line_errors.extend(causes);
         }
-        let needs_no_type = |name: &&str| {
-            let label = read_options.renamed_columns.get(*name).map_or(*name, String::as_str);
-            let (attribute, suffix) = split_type_suffix(label);
-            attribute == rows.primary_key || !suffix.is_empty()
-        };
-        let untyped_columns =
-            rows.list_column_names().into_iter().filter(needs_no_type).map(String::from).collect();
-        let source =
-            source.exclude_from_column_types(&read_options.rejected_lines, untyped_columns)?;
+        let (mut untyped_columns, mut key_column) = (BTreeSet::new(), None);
+        for name in rows.list_column_names() {
+            let label = read_options.renamed_columns.get(name).map_or(name, String::as_str);
+            match split_type_suffix(label) {
+                (attribute, "") if attribute == rows.primary_key => {
+                    key_column = Some(name.to_owned())
+                }
+                (_, "") => {}
+                _ => drop(untyped_columns.insert(name.to_owned())),
+            }
+        }
+        let lines = &read_options.rejected_lines;
+        let source = source.exclude_from_column_types(lines, untyped_columns, key_column)?;
         rows = read_again(rows, &source, &read_options)?;
     }
     Ok(rows)

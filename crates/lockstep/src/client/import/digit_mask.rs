@@ -1,6 +1,6 @@
 //! Number formats that make a cell a code, whose leading zeros and separators exist only there.
 
-use lockstep_index::parse_number_spelling;
+use lockstep_index::{NumberSpelling, parse_number_spelling};
 
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
@@ -12,7 +12,8 @@ enum Token {
     /// `#` or `?`
     OptionalDigit,
     Literal(char),
-    /// A decimal point, an exponent, a percent sign or another sign of a quantity.
+    DecimalPoint,
+    /// An exponent, a percent sign or another sign of a quantity.
     Operator,
 }
 
@@ -22,6 +23,8 @@ struct Section {
     /// Such as `<=99999`.
     condition: Option<String>,
     tokens: Vec<Token>,
+    /// Whether it has `@`, and so applies to text cells.
+    formats_text: bool,
 }
 
 impl Section {
@@ -40,6 +43,7 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
     let (mut sections, mut section) = (Vec::new(), Section::default());
     let mut characters = format_code.chars();
     while let Some(character) = characters.next() {
+        section.formats_text |= character == '@';
         let tokens = &mut section.tokens;
         match character {
             ';' => sections.push(std::mem::take(&mut section)),
@@ -61,7 +65,8 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
                     section.condition = Some(text);
                 }
             }
-            '.' | ',' | '%' | '/' | 'E' | 'e' => tokens.push(Token::Operator),
+            '.' => tokens.push(Token::DecimalPoint),
+            ',' | '%' | '/' | 'E' | 'e' => tokens.push(Token::Operator),
             _ => tokens.push(Token::Literal(character)),
         }
     }
@@ -134,15 +139,18 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
     let last_group_length = tokens[first..=last].iter().rev().take_while(|it| is_digit(it)).count();
     let is_separator = |token: &Token| matches!(token, Token::Literal(it) if last_group_length != 3 || !GROUP_SEPARATORS.contains(*it));
     let required_count = tokens.iter().filter(|token| **token == Token::RequiredDigit).count();
-    if tokens.contains(&Token::Operator) {
+    if tokens.contains(&Token::Operator) || tokens.contains(&Token::DecimalPoint) {
         return None;
     }
+    let is_grouped = !tokens[first..last].iter().all(is_digit);
     let kind = classify_format(
         &join_literals(&tokens[..first]),
         &join_literals(&tokens[last + 1..]),
         required_count > 1 || tokens[first..last].iter().any(is_separator),
-        !tokens[first..last].iter().all(is_digit),
-    )?;
+        is_grouped,
+    );
+    // A primary key keeps the groups of `###\.###`, but not those of a quantity's `#\ ##0`.
+    let kind = kind.or((is_grouped && required_count == 0).then_some(FormatKind::Amount))?;
     let (mut digits, mut reversed_text) = (digits.chars().rev(), String::new());
     for (position, token) in tokens.into_iter().enumerate().rev() {
         match token {
@@ -154,7 +162,40 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
             reversed_text.extend(digits.by_ref());
         }
     }
-    Some((reversed_text.trim().chars().rev().collect(), kind))
+    let text = String::from_iter(reversed_text.trim().chars().rev());
+    // `0\.000` can group the thousands of an amount.
+    let may_be_amount = kind == FormatKind::Code
+        && required_count <= 4
+        && matches!(parse_number_spelling(&text), Some(NumberSpelling::Ambiguous { .. }));
+    Some((text, if may_be_amount { FormatKind::Ambiguous } else { kind }))
+}
+
+/// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
+/// integer gets decimals only if the format also has leading zeros.
+pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
+    let value = number.parse().ok().filter(|value: &f64| value.is_sign_positive())?;
+    let section = parse_sections(format_code).into_iter().find(|it| it.accepts_number(value))?;
+    let count_zeros = |tokens: &[Token]| {
+        tokens.iter().try_fold(0, |count, token| match token {
+            Token::RequiredDigit => Some(count + 1),
+            Token::OptionalDigit => Some(count),
+            _ => None,
+        })
+    };
+    let point = section.tokens.iter().position(|token| *token == Token::DecimalPoint)?;
+    let integer_width = count_zeros(&section.tokens[..point])?;
+    let fraction_width = count_zeros(&section.tokens[point + 1..])?;
+    let is_mask = integer_width > 1 && fraction_width > 0;
+    let (integer, fraction) = number.split_once('.').or(is_mask.then_some((number, "")))?;
+    Some(format!("{integer:0>integer_width$}.{fraction:0<fraction_width$}"))
+}
+
+/// Returns `text` as a sheet shows it, if a format such as `"SKU-"@` adds letters or digits.
+pub(super) fn apply_text_format(text: &str, format_code: &str) -> Option<String> {
+    let tokens = parse_sections(format_code).into_iter().find(|it| it.formats_text)?.tokens;
+    let parts = tokens.split(|token| *token == Token::RequiredDigit).map(join_literals);
+    let has_affix = join_literals(&tokens).contains(char::is_alphanumeric);
+    has_affix.then(|| Vec::from_iter(parts).join(text))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Dimensions, Reader, SheetType, Xlsx};
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
-use super::digit_mask::{FormatKind, apply_digit_mask};
+use super::digit_mask::{FormatKind, apply_digit_mask, apply_text_format, pad_decimal};
 
 /// From this magnitude on, a floating-point number stands for several integers.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
@@ -24,6 +24,8 @@ pub(super) struct SheetCells {
     /// The columns with numbers whose format was not applied, although it could make them codes.
     /// For an ambiguous format, the value is a description of its first cell.
     pub formatted_columns: BTreeMap<u32, Option<String>>,
+    /// By row and column, the text of each number whose format adds zeros, such as `13.0460`.
+    pub padded_decimals: BTreeMap<(u32, u32), String>,
 }
 
 /// In `code_columns`, every format that can be a digit mask is applied.
@@ -117,8 +119,11 @@ fn read_values(
         if let (Some(format), Data::Float(number)) = (format, &value)
             && has_exact_digits(*number)
         {
-            let format_code = &format.format_code;
-            if let Some((text, kind)) = apply_digit_mask(&format_cell(&value), format_code) {
+            let (format_code, digits) = (&format.format_code, format_cell(&value));
+            if let Some(text) = pad_decimal(&digits, format_code).filter(|text| *text != digits) {
+                cells.padded_decimals.insert((row, column), text);
+            }
+            if let Some((text, kind)) = apply_digit_mask(&digits, format_code) {
                 masked_cells.push((row, (column, format_code.clone()), text, kind));
             } else if number.fract() != 0.0 {
                 fraction_formats.insert((column, format_code.clone()));
@@ -127,6 +132,14 @@ fn read_values(
         match value {
             Data::Empty => {}
             Data::String(text) if text.trim().is_empty() => {}
+            Data::String(text) if cells.rows.keys().next().is_some_and(|header| *header < row) => {
+                let shown_text = format.and_then(|it| apply_text_format(&text, &it.format_code));
+                cells
+                    .rows
+                    .entry(row)
+                    .or_default()
+                    .insert(column, Data::String(shown_text.unwrap_or(text)));
+            }
             value => drop(cells.rows.entry(row).or_default().insert(column, value)),
         }
     }
@@ -195,11 +208,15 @@ impl SheetCells {
         let named_columns =
             Vec::from_iter(header.range(start.1..=end.1).map(|(column, _)| *column));
         let value = self.rows.get(&start.0).and_then(|row| row.get(&start.1)).cloned();
+        let padded_text = self.padded_decimals.get(&start).cloned();
         for (row, row_cells) in self.rows.range_mut(start.0..=end.0) {
             // A covered cell can keep a value that the sheet does not show.
             row_cells.retain(|column, _| !(start.1..=end.1).contains(column));
             let Some(value) = &value else { continue };
-            row_cells.insert(named_columns.first().copied().unwrap_or(start.1), value.clone());
+            let column = named_columns.first().copied().unwrap_or(start.1);
+            row_cells.insert(column, value.clone());
+            self.padded_decimals.remove(&(*row, column));
+            self.padded_decimals.extend(padded_text.clone().map(|text| ((*row, column), text)));
             if let [first, .., last] = named_columns[..] {
                 let cause = format!(
                     "one cell is merged over the columns {} to {} (unmerge it, or remove the row)",

@@ -99,6 +99,7 @@ impl Source {
         &self,
         lines: &BTreeSet<usize>,
         untyped_columns: BTreeSet<String>,
+        key_column: Option<String>,
     ) -> Result<Self> {
         let Some(sheet) = &self.sheet else { return Ok(self.clone()) };
         let rows = lines.iter().map(|line| sheet.line_rows[line - 1]).collect();
@@ -106,7 +107,7 @@ impl Source {
             sheet.workbook.clone(),
             sheet.name.clone(),
             sheet.code_columns.clone(),
-            &SheetRejects { rows, untyped_columns },
+            &SheetRejects { rows, untyped_columns, key_column },
         )
     }
 

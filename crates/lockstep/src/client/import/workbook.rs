@@ -35,9 +35,11 @@ pub(super) struct SheetLayout {
 #[derive(Default)]
 pub(super) struct SheetRejects {
     pub rows: BTreeSet<u32>,
-    /// The names of the columns that need no type in that file: the primary key, and those that
-    /// `--map` or the stored values give one.
+    /// The names of the columns that need no type in that file, because `--map` or the stored values
+    /// give them one.
     pub untyped_columns: BTreeSet<String>,
+    /// The name of the primary key's column, in which `7` and `"7"` are equal.
+    pub key_column: Option<String>,
 }
 
 impl SheetLayout {
@@ -126,8 +128,15 @@ fn prepare_rejected_cells(
         let label = header.get(column).map(format_cell).unwrap_or_default();
         let (name, header_suffix) = split_type_suffix(label.trim());
         let mut cells = rejects.rows.iter().filter_map(|row| rows.get(&(row - 1))?.get(column));
+        let is_code =
+            |cell: &Data| matches!(cell, Data::String(id) if id.contains(char::is_numeric));
+        if rejects.untyped_columns.contains(name)
+            || (rejects.key_column.as_deref() == Some(name) && cells.clone().any(is_code))
+        {
+            *suffix = "";
+            continue;
+        }
         let needs_type = header_suffix.is_empty()
-            && !rejects.untyped_columns.contains(name)
             && cells.any(|cell| matches!(cell, Data::Int(_) | Data::Float(_) | Data::Bool(_)));
         for row in &rejects.rows {
             let cell = rows.get_mut(&(row - 1)).and_then(|cells| cells.get_mut(column));
@@ -155,7 +164,7 @@ pub(super) fn convert_sheet_to_csv(
     code_columns: BTreeSet<u32>,
     rejects: &SheetRejects,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { mut rows, row_errors, formatted_columns } =
+    let SheetCells { mut rows, row_errors, formatted_columns, mut padded_decimals } =
         read_cells(&workbook, name.as_deref(), &code_columns)?;
     let formatted_columns =
         Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
@@ -175,7 +184,9 @@ pub(super) fn convert_sheet_to_csv(
         let mut record = vec![String::new(); columns.clone().count()];
         let mut number_cells = vec![false; record.len()];
         for (column, cell) in row_cells {
-            let text = format_cell(cell).replace("\r\n", "\n").replace('\r', "\n");
+            let text =
+                padded_decimals.remove(&(*row, *column)).unwrap_or_else(|| format_cell(cell));
+            let text = text.replace("\r\n", "\n").replace('\r', "\n");
             let position = (column - columns.start()) as usize;
             record[position] = text;
             number_cells[position] = matches!(cell, Data::Int(_) | Data::Float(_));
