@@ -15,13 +15,28 @@ than that drift.
 
 **Test.** The three seeds, in `failed-seeds.txt`.
 
-**Cost.** Such a write is refused instead if it may revert the other. Seed 3024 failed the same
-check once on an earlier build, and passes now without a known reason. The guess is that the Raft
-library rejected one append and accepted the next before the session saw the failure.
+**Cost.** Such a write is refused instead if it may revert the other.
 
-**Open.** After this fix, 10 of seeds 0 to 9,999 still fail the same check: 633, 1680, 1853, 2164, 4931, 6898,
-8138, 9392, 9503 and 9665. The five that were examined have a clock error. 3,000 seeds had no such failure
-before writes could pass listed ones, so that change is the likely cause: it trusts arrival times that
-assume equal clock rates below 1 s, and synchronized wall clocks. Forbidding the pass would bring back
-refusals in a rolling restart. Next, try passing a listed write only on bounds that hold for any
-tolerated clock. Test: `queued_writes_keep_their_order_under_clock_errors`, expected to fail.
+## Second round
+
+Ten of seeds 0 to 9,999 still failed the check. One was a [rejected append](bug-rejected-append-reorders-writes.md).
+
+**Cause.** A trace of the other nine showed a new write passing a listed one, because its estimated arrival
+was 1-31 ms earlier. The estimate extrapolates a clock sample that is up to 1 s old, so a drift of 4% moves it
+by up to 40 ms, however young the write is. Directed scenarios showed the same after a leader change, and for a
+feed that was submitted again after its reservation had been closed.
+
+**Fix.** Each attempt also has strict bounds, from the sample's round trip and a drift of 10%, without wall
+clocks. Each later attempt narrows them. A write passes a listed write of another process only if its strict
+upper bound precedes the listing. A new leader takes the listed write's strict lower bound for that time. A
+write that has lost its reservation is compared with later tasks by strict bounds.
+
+**Rejected.** Strict bounds for every comparison would refuse a write that follows an acknowledged one through
+another node within 100 ms, on correct clocks. So drift still shifts the order of two writes that are both
+neither acknowledged nor listed, by the drift over their age plus 1 s.
+
+**Test.** The scenarios in `queue_order.rs`, which failed before the fix, and
+`queued_writes_keep_their_order_under_clock_errors`.
+
+**Cost.** A few bytes in each attempt. A delayed write is refused, instead of passing a conflicting listed one,
+if it is earlier by less than about a tenth of its delay, or a fifth after a leader change.

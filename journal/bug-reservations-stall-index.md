@@ -17,3 +17,7 @@ that takes long to decompress.
 the simulator nor the fault harness can block a disk's writes.
 
 **Cost.** An upload that has lost its reservation is refused if a conflicting write passes it.
+
+**Second round.** A model's reading of the code found that a failed reservation was dropped without a
+cancelation, so it could stay queued for a lease period. It is now canceled like a stalled one. The delay was
+not reproduced. `feed_on_a_slow_clock_reverts_no_write_after_its_reservation_was_closed` takes that path.

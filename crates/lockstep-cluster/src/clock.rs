@@ -3,7 +3,7 @@
 //! Every node samples the clocks of the voters and extrapolates each sample on its own boot clock.
 //! The cluster time is the median. The samples also tell how long a request took to reach the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -60,8 +60,25 @@ struct Reading {
 struct PreciseSample {
     /// The voter's boot time at `received_at`, which is a local boot time.
     estimate: LeaderTimeEstimate,
+    /// The voter's boot time at some point of the round trip.
+    read_at: BootTimestamp,
     received_at: Duration,
     round_trip: Duration,
+}
+
+impl PreciseSample {
+    /// Bounds the voter's boot time at `local_time` for every tolerated pair of clocks.
+    fn bound_time(&self, local_time: Duration) -> LeaderTimeEstimate {
+        let extrapolate = |from: Duration| {
+            let max_drift = local_time.abs_diff(from) / CLOCK_RATE_ERROR_DIVISOR;
+            ((self.read_at.boot_time + local_time).saturating_sub(from), max_drift)
+        };
+        let (time, max_drift) = extrapolate(self.received_at);
+        let boot_time = time.saturating_sub(max_drift);
+        let (time, max_drift) = extrapolate(self.received_at - self.round_trip);
+        let lower_bound = BootTimestamp { boot_time, ..self.read_at };
+        LeaderTimeEstimate { lower_bound, max_error: time + max_drift - boot_time }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +103,9 @@ pub(crate) struct ClusterClock {
     samples: Mutex<BTreeMap<NodeId, (Reading, Duration)>>,
     /// Each other voter's recent reading with the shortest round trip.
     precise_samples: Mutex<BTreeMap<NodeId, PreciseSample>>,
+    /// The wall times that recent samples predicted when they were replaced, with the local boot
+    /// time of that. They show a clock that has since been corrected.
+    replaced_samples: Mutex<VecDeque<(TimestampMicros, Duration)>>,
     /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
     logged_time: AtomicU64,
 }
@@ -101,6 +121,7 @@ impl ClusterClock {
             process_id,
             samples,
             precise_samples,
+            replaced_samples: Mutex::default(),
             logged_time,
         });
         let service = this.clone();
@@ -151,12 +172,20 @@ impl ClusterClock {
     }
 
     /// A lower bound of [`Self::get_time_micros`] on every voter, since each may prefer its own clock.
-    pub fn get_earliest_time_micros(&self) -> TimestampMicros {
-        let (time, (_, times)) = (self.get_time_micros(), self.list_wall_times());
+    /// It disregards the corrections of clocks in the last `period`.
+    pub fn get_earliest_time_micros(&self, period: Duration) -> TimestampMicros {
+        let (time, (_, mut times)) = (self.get_time_micros(), self.list_wall_times());
         let min_time = time.saturating_sub(2 * MAX_OWN_CLOCK_ERROR_MICROS);
-        if times.len() <= self.consensus.get_view().list_other_voters().count() {
+        if times.len() <= self.consensus.get_view().list_other_voters().count()
+            || period > MAX_STAMP_SAMPLE_AGE
+        {
             return min_time;
         }
+        let now = self.clock.get_boot_time();
+        times.extend(self.replaced_samples.lock().iter().filter_map(|(wall_time, replaced_at)| {
+            let age = now.saturating_sub(*replaced_at);
+            (age <= period).then_some(wall_time + age.as_micros() as u64)
+        }));
         // A voter whose clock is far behind uses the median. The margin covers a sample's error.
         let margin = MAX_SAMPLE_ROUND_TRIP.as_micros() as u64;
         times.into_iter().filter(|other| other + margin >= min_time).fold(time, Ord::min)
@@ -197,6 +226,25 @@ impl ClusterClock {
         Some(estimate)
     }
 
+    /// Bounds the leader's boot time at this process's `boot_time`. Unlike
+    /// [`Self::bound_leader_time`], it assumes neither equal rates nor synchronized wall clocks.
+    pub fn bound_leader_time_strictly(
+        &self,
+        view: &ClusterView,
+        boot_time: Duration,
+    ) -> Option<LeaderTimeEstimate> {
+        if view.leader_id? == view.node_id {
+            let lower_bound = self.build_timestamp(boot_time);
+            return Some(LeaderTimeEstimate { lower_bound, max_error: Duration::ZERO });
+        }
+        Some(self.precise_samples.lock().get(&view.leader_id?)?.bound_time(boot_time))
+    }
+
+    /// The boot time that `timestamp` names, or `None` if it refers to another process.
+    pub fn resolve_timestamp(&self, timestamp: BootTimestamp) -> Option<Duration> {
+        (timestamp.process_id == self.process_id).then_some(timestamp.boot_time)
+    }
+
     /// Names this process's `boot_time` to other nodes.
     pub fn build_timestamp(&self, boot_time: Duration) -> BootTimestamp {
         BootTimestamp { process_id: self.process_id, boot_time }
@@ -204,12 +252,20 @@ impl ClusterClock {
 
     /// The time since `sent_at`, or `None` if that refers to another process.
     pub fn measure_delay(&self, sent_at: BootTimestamp) -> Option<Duration> {
-        (sent_at.process_id == self.process_id)
-            .then(|| self.clock.get_boot_time().saturating_sub(sent_at.boot_time))
+        self.resolve_timestamp(sent_at).map(|time| self.clock.get_boot_time().saturating_sub(time))
+    }
+
+    fn record_replaced_sample(&self, (reading, received_at): (Reading, Duration)) {
+        let (mut samples, now) = (self.replaced_samples.lock(), self.clock.get_boot_time());
+        while samples.pop_front_if(|(_, time)| now - *time > MAX_STAMP_SAMPLE_AGE).is_some() {}
+        samples.push_back((reading.wall_time + (now - received_at).as_micros() as u64, now));
     }
 
     pub async fn run_sampler(self: Arc<Self>) {
+        let mut own_reading = self.read_clock();
         loop {
+            let replaced = std::mem::replace(&mut own_reading, self.read_clock());
+            self.record_replaced_sample((replaced, replaced.timestamp.boot_time));
             let view = self.consensus.get_view();
             self.logged_time
                 .store(self.consensus.read_state(|state| state.last_timestamp()), Relaxed);
@@ -261,9 +317,12 @@ impl ClusterClock {
             old.estimate.lower_bound.process_id != reading.timestamp.process_id
                 || round_trip <= old.round_trip + max_drift
         }) {
-            precise_samples.insert(id, PreciseSample { estimate, received_at, round_trip });
+            let read_at = reading.timestamp;
+            precise_samples
+                .insert(id, PreciseSample { estimate, read_at, received_at, round_trip });
         }
         drop(precise_samples);
-        self.samples.lock().insert(id, (reading, received_at));
+        let replaced = self.samples.lock().insert(id, (reading, received_at));
+        replaced.into_iter().for_each(|sample| self.record_replaced_sample(sample));
     }
 }

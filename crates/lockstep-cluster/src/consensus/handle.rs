@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, FutureExt};
 use lockstep_runtime::{CallError, Endpoint, Runtime};
 use lockstep_tasks::{Command, LogPosition, Reply, TaskState};
 use lockstep_types::{ApiError, ErrorCode, NodeId};
@@ -169,19 +170,21 @@ impl Consensus {
 
     /// Appends `commands` behind those of every earlier call, and returns the future of each one's
     /// result. The caller stops waiting for them once it no longer leads `term`.
+    ///
+    /// Raft rejects commands while the leader's lease has expired, and may accept later ones in the
+    /// same term. This call then fails, so that the caller appends nothing behind the gap.
     pub(crate) async fn append_commands(
         &self,
         term: u64,
         commands: Vec<Command>,
-    ) -> Result<Vec<impl Future<Output = Result<Applied, ConsensusError>> + use<>>, ConsensusError>
-    {
+    ) -> Result<Vec<BoxFuture<'static, Result<Applied, ConsensusError>>>, ConsensusError> {
         let raft = self.get_leading_raft(term)?;
         let (mut writes, mut results) = (Vec::new(), Vec::new());
         for command in commands {
             let (responder, response) =
                 ProgressResponder::<RaftTypes, ClientWriteResult<RaftTypes>>::complete_only();
             writes.push((command, Some(responder)));
-            results.push(async {
+            let result = async {
                 match response.await {
                     Ok(Ok(write)) => {
                         Ok(Applied { log_index: write.log_id.index, reply: write.data })
@@ -189,10 +192,18 @@ impl Consensus {
                     Ok(Err(ClientWriteError::ForwardToLeader(_))) => Err(ConsensusError::NotLeader),
                     _ => Err(ConsensusError::OutcomeUnknown),
                 }
-            });
+            };
+            results.push(result.boxed());
         }
         let append = raft.write_many(writes).with_leader(CommittedLeaderId::new(term));
         append.await.map_err(|_| ConsensusError::OutcomeUnknown)?;
+        // Raft handles calls in order, and rejects either all of `commands` or none.
+        raft.with_raft_state(|_| ()).await.map_err(|_| ConsensusError::OutcomeUnknown)?;
+        if let Some(first) = results.first_mut()
+            && let Some(result) = tokio::task::unconstrained(&mut *first).now_or_never()
+        {
+            *first = std::future::ready(Ok(result?)).boxed();
+        }
         Ok(results)
     }
 

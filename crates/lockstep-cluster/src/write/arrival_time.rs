@@ -26,9 +26,15 @@ pub(super) struct ArrivalStamp {
     /// The time from the arrival until this attempt.
     pub age: Duration,
     pub sent_at: Option<LeaderTimeEstimate>,
+    /// Bounds of the arrival that hold for every tolerated clock.
+    pub strict_bounds: Option<LeaderTimeEstimate>,
+    /// Whether the write has lost a reservation, which clients may have seen in the queue.
+    #[serde(default)]
+    pub was_reserved: bool,
 }
 
-/// The bounds of an arrival time on the leader's boot clock.
+/// The bounds of an arrival time on the leader's boot clock. `earliest` and `latest` are narrow, and
+/// assume correct clocks. The strict bounds hold for every tolerated clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ArrivalTime {
     local_time: BootTimestamp,
@@ -36,6 +42,9 @@ pub(super) struct ArrivalTime {
     max_drift: Duration,
     pub earliest: Duration,
     pub latest: Duration,
+    strict_earliest: Duration,
+    strict_latest: Duration,
+    was_reserved: bool,
 }
 
 impl ArrivalStamp {
@@ -43,31 +52,48 @@ impl ArrivalStamp {
     pub fn to_leader_time(self, clock: &ClusterClock, now: Duration) -> Option<ArrivalTime> {
         let LeaderTimeEstimate { lower_bound, max_error } = self.sent_at?;
         let earliest_sent_at = now.saturating_sub(clock.measure_delay(lower_bound)?);
+        let bounds = self.strict_bounds?;
+        let strict_earliest = clock.resolve_timestamp(bounds.lower_bound)?;
+        let max_drift = add_drift_margin(self.age) - self.age;
+        let earliest = earliest_sent_at.saturating_sub(self.age);
         Some(ArrivalTime {
             local_time: self.local_time,
-            max_drift: if self.age > MAX_EXACT_AGE {
-                add_drift_margin(self.age) - self.age
-            } else {
-                Duration::ZERO
-            },
-            earliest: earliest_sent_at.saturating_sub(self.age),
+            max_drift: if self.age > MAX_EXACT_AGE { max_drift } else { Duration::ZERO },
+            earliest: if self.was_reserved { earliest.min(strict_earliest) } else { earliest },
             latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
+            strict_earliest,
+            strict_latest: (strict_earliest + bounds.max_error)
+                .min(now.saturating_sub(self.age - max_drift)),
+            was_reserved: self.was_reserved,
         })
     }
 }
 
 impl ArrivalTime {
-    /// Whether this write certainly arrived before `other`.
-    pub fn precedes(&self, other: &Self) -> bool {
+    /// Intersects the strict bounds with those of another attempt of the same write.
+    pub fn narrow_bounds(&mut self, other: &Self) {
+        self.strict_earliest = self.strict_earliest.max(other.strict_earliest);
+        self.strict_latest = self.strict_latest.min(other.strict_latest);
+    }
+
+    /// Whether this write arrived before `other`, which entered the logged queue no earlier than
+    /// `listed_at`. No clock error makes this true for a write that was sent after that.
+    pub fn precedes(&self, other: &Self, listed_at: Option<Duration>) -> bool {
+        let listed_at = if other.was_reserved { Some(Duration::ZERO) } else { listed_at };
         match self.local_time.measure_interval(other.local_time) {
             Some(interval) => !interval.is_zero(),
-            None => self.latest + self.max_drift + other.max_drift < other.earliest,
+            None => {
+                self.latest + self.max_drift + other.max_drift < other.earliest
+                    && listed_at
+                        .is_none_or(|time| self.strict_latest < time.max(other.strict_earliest))
+            }
         }
     }
 
     /// Whether `other` may have arrived over [`MAX_CONCURRENT_INTERVAL`] after this write.
     pub fn may_precede(&self, other: &Self) -> bool {
         let interval = self.local_time.measure_interval(other.local_time);
-        interval.unwrap_or(other.latest.saturating_sub(self.earliest)) > MAX_CONCURRENT_INTERVAL
+        let latest = if self.was_reserved { other.strict_latest } else { other.latest };
+        interval.unwrap_or(latest.saturating_sub(self.earliest)) > MAX_CONCURRENT_INTERVAL
     }
 }

@@ -108,6 +108,8 @@ pub(super) struct Work {
     pub inversion_check: Option<InversionCheck>,
     pub cost: TaskCost,
     pub listing: Listing,
+    /// A lower bound of the boot time at which `QueueWrite` was appended.
+    pub listed_at: Option<Duration>,
     pub stage: Stage,
     /// With the membership epoch in which its majority was counted.
     pub payload: Option<(PayloadRef, u64)>,
@@ -140,6 +142,7 @@ impl Entry {
             inversion_check: None,
             cost: TaskCost::Small,
             listing: Listing::Unlisted,
+            listed_at: None,
             stage: Stage::Ready,
             payload: None,
             arrived_at: Duration::ZERO,
@@ -159,7 +162,7 @@ impl Entry {
             scope => scope,
         };
         let mut entry = Self::new(write.request_id, write.index_uids.clone(), scope, close_at);
-        entry.work.listing = Listing::Listed;
+        (entry.work.listing, entry.work.listed_at) = (Listing::Listed, Some(Duration::ZERO));
         entry
     }
 
@@ -189,6 +192,9 @@ impl Entry {
         {
             work.pending_confirmation = None;
             is_withdrawn |= submission.is_abandoned && !submission.is_confirmed;
+        }
+        if let (Some(time), Some(other)) = (&mut work.arrival_time, &arrival.arrival_time) {
+            time.narrow_bounds(other);
         }
         if is_first {
             (work.submitted_at, work.confirmation_requested_at) = (Instant::now(), None);

@@ -98,6 +98,9 @@ pub(super) struct SubmitTask {
     /// When the last byte arrived, on the same clock. `None` for a held write.
     #[serde(skip)]
     last_byte_at: Option<Duration>,
+    /// As in [`ArrivalStamp`].
+    #[serde(skip)]
+    was_reserved: bool,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
@@ -125,6 +128,8 @@ impl LeaderRequest for SubmitTask {
             local_time: clock.build_timestamp(time),
             age: boot_time - time,
             sent_at: clock.bound_leader_time(view),
+            strict_bounds: clock.bound_leader_time_strictly(view, time),
+            was_reserved: self.was_reserved,
         });
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
@@ -190,6 +195,7 @@ impl SubmitTask {
             client: request.client,
             arrived_at,
             last_byte_at: None,
+            was_reserved: false,
             first_attempt: Arc::default(),
         })
     }
@@ -329,7 +335,7 @@ impl Writer {
                     .await
                     .map(Some)
             };
-            let (mut last_byte_at, mut reservation) = (None, None);
+            let (mut last_byte_at, mut reservation, mut was_reserved) = (None, None, false);
             let reserve = async {
                 last_byte_at = Some(self.wait_for_last_byte(&request.client, arrived_at).await);
                 tokio::select! {
@@ -337,6 +343,7 @@ impl Writer {
                     () = monitor.wait_for_stall() => {}
                     () = self.reserve_position(&request, arrived_at, last_byte_at, &mut reservation) => {}
                 }
+                was_reserved = reservation.is_some();
                 drop(Reservation { writer: self, task: reservation.take() });
             };
             // The staged copies exist as long as `upload`, so a retry transfers nothing again.
@@ -363,7 +370,7 @@ impl Writer {
             let details = build_details();
             let mut task =
                 SubmitTask::new(&self.node, request, request_id, arrived_at, descriptor, details)?;
-            task.last_byte_at = Some(last_byte_at);
+            (task.last_byte_at, task.was_reserved) = (Some(last_byte_at), was_reserved);
             reservation.transfer_position(&mut task);
             task.register_task(self).await
         };
@@ -389,8 +396,8 @@ impl Writer {
         self.node.runtime.clock.get_boot_time().saturating_sub(age)
     }
 
-    /// Keeps a position for `request` in `reservation`. Returns only if that fails: the write then
-    /// takes its position when it is submitted, and is refused if that is too late.
+    /// Keeps a position for `request` in `reservation`. Returns only if that fails. The caller then
+    /// abandons `reservation`, and the write takes its position when it is submitted.
     async fn reserve_position(
         self: &Arc<Self>,
         request: &TaskRequest,
@@ -414,7 +421,6 @@ impl Writer {
                 (Intent::Reserve, declared_bytes);
             drop(task.wait_for_decision(self).await);
         }
-        *reservation = None;
     }
 
     pub async fn hold_task(

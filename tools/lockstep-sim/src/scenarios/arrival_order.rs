@@ -18,7 +18,12 @@ const FEED_BYTES: usize = 300_000;
 
 impl Simulation {
     /// Sends a write of the document 1 whose body has arrived, and takes `duration` to decompress.
-    fn send_compressed_feed(&self, index: usize, duration: Duration, is_valid: bool) -> Response {
+    pub(super) fn send_compressed_feed(
+        &self,
+        index: usize,
+        duration: Duration,
+        is_valid: bool,
+    ) -> Response {
         let (request, body) = self.record_request(create_request(), 1, FEED_BYTES);
         let body = futures::stream::iter(body).then(move |body| async move {
             tokio::time::sleep(duration).await;
@@ -29,7 +34,7 @@ impl Simulation {
     }
 
     /// Sends a deletion of all documents, which has no payload.
-    fn send_deletion(&self, index: usize) -> Response {
+    pub(super) fn send_deletion(&self, index: usize) -> Response {
         let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
         let mut request = TaskRequest::new(TaskOperation::Index(operation));
         let write = Write::new(request.clone(), None);

@@ -16,6 +16,7 @@ mod latency;
 mod membership;
 mod new_cluster;
 mod preparations;
+mod queue_order;
 mod replica;
 mod staleness;
 mod stores;

@@ -195,6 +195,9 @@ impl<'a> Session<'a> {
         }
         if let Err(error) = result {
             self.refuse_write(offset, error);
+        } else if is_positioned && self.entries[offset].work.inversion_check.is_some() {
+            // The attempt may have narrowed the bounds of the arrival time.
+            self.pass_later_writes(offset);
         }
     }
 

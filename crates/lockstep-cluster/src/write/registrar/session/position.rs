@@ -103,7 +103,7 @@ impl Session<'_> {
     }
 
     /// Moves the entry at `offset` before the later writes that are not yet proposed.
-    fn pass_later_writes(&mut self, offset: usize) {
+    pub(super) fn pass_later_writes(&mut self, offset: usize) {
         let Entry { position, work } = &self.entries[offset];
         let (Some(arrival_time), false) = (work.arrival_time, position.is_proposed) else { return };
         let changes_index = position.scope == Scope::Index;
@@ -112,7 +112,9 @@ impl Session<'_> {
             .take_while(|(_, Entry { position, work })| {
                 let is_reading = matches!(position.write_set, WriteSetState::Reading);
                 !(position.is_proposed || changes_index && is_reading)
-                    && work.arrival_time.is_some_and(|other| arrival_time.precedes(&other))
+                    && work
+                        .arrival_time
+                        .is_some_and(|other| arrival_time.precedes(&other, work.listed_at))
             });
         let passed_offsets = Vec::from_iter(passed_entries.map(|(offset, _)| offset));
         for &passed_offset in &passed_offsets {
@@ -147,7 +149,7 @@ impl Session<'_> {
         let mut task_uids = Vec::from_iter(later_tasks.map(|task| task.uid));
         if *started_at > concurrent_until {
             let age = (delay - MAX_CONCURRENT_INTERVAL).as_micros() as u64;
-            let since = context.clock.get_earliest_time_micros().saturating_sub(age);
+            let since = context.clock.get_earliest_time_micros(delay).saturating_sub(age);
             let timestamp = context.clock.get_time_micros();
             let end_uid = tasks.front().map_or(*next_uid, |task| task.uid);
             context.consensus.read_state(|state| {

@@ -80,6 +80,7 @@ impl<'a> Session<'a> {
                 }
                 let write = work.build_queued_write(timestamp).expect("it arrived in this session");
                 (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
+                work.listed_at = Some(context.get_time());
                 work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
                 self.commands
                     .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));

@@ -1,0 +1,105 @@
+//! No wrong clock and no lost append lets a write pass a conflicting one that it was sent after.
+
+use std::time::Duration;
+
+use lockstep_types::ErrorCode;
+
+use super::client_operations::{SMALL_BYTES, create_request};
+use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_scenario};
+use crate::simulation::Simulation;
+
+/// Nearly the tolerated difference between the rates of two clocks.
+const CLOCK_DRIFT: f64 = 0.09;
+
+impl Simulation {
+    fn set_clock_drift(&mut self, index: usize, drift: f64) {
+        self.checker.lock().has_wall_clock_errors = true;
+        self.hosts[index].clock.set_error(drift, 0);
+    }
+}
+
+#[test]
+fn write_on_a_slow_clock_passes_no_write_that_was_queued_before_it() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.set_clock_drift(followers[0], -CLOCK_DRIFT);
+        // The error of an arrival time grows with the age of the last clock sample.
+        for _ in 0..10 {
+            let feed = simulation.send_compressed_feed(leader, WRITE_DURATION, true);
+            simulation.wait_for_queue_length(leader, 1);
+            let change = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+            let uid = simulation.wait_for_uid(&feed).unwrap();
+            assert_eq!(simulation.wait_for_uid(&change).unwrap_or(uid + 1), uid + 1);
+        }
+    });
+}
+
+#[test]
+fn new_leader_keeps_the_order_of_the_queue_under_clock_drift() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.set_clock_drift(followers[1], CLOCK_DRIFT);
+        let feed = simulation.send_compressed_feed(followers[0], LEASE_DURATION, true);
+        simulation.wait_for_queue_length(leader, 1);
+        let change = simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        simulation.crash_host(leader);
+        assert_eq!(simulation.wait_for_uid(&feed), Ok(1));
+        assert_eq!(simulation.wait_for_uid(&change).unwrap_or(2), 2);
+    });
+}
+
+#[test]
+fn feed_on_a_slow_clock_reverts_no_write_after_its_reservation_was_closed() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.set_clock_drift(followers[0], -CLOCK_DRIFT);
+        let feed = simulation.send_compressed_feed(followers[0], 5 * LEASE_DURATION, true);
+        simulation.wait_for_queue_length(leader, 1);
+        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+        let change = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&change), Ok(1));
+        simulation.router.lock().blocked_links.clear();
+        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[test]
+fn corrected_clock_of_the_previous_leader_hides_no_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts[leader].clock.set_error(0.0, -900_000);
+        simulation.run_for_millis(3000);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(300);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.hosts[leader].clock.set_error(0.0, 0);
+        let name = simulation.hosts[followers[1]].config.name.clone();
+        simulation.hosts[leader]
+            .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
+        simulation.wait_until(|simulation| simulation.find_leader() == Some(followers[1]));
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
+    });
+}
+
+/// Raft rejects appends while no majority has answered for a leader lease, and then accepts more.
+#[test]
+fn no_write_passes_one_whose_append_was_rejected() {
+    run_scenario(|simulation, leader, followers| {
+        // An earlier append is still uncommitted when heartbeats renew the lease.
+        for follower in followers {
+            *simulation.get_process(*follower).executor.max_job_millis.lock() = 500;
+        }
+        let writes = Vec::from_iter((0..60).map(|offset| {
+            match offset % 30 {
+                0 => simulation.router.lock().blocked_links.extend(list_links(leader)),
+                10 => simulation.router.lock().blocked_links.clear(),
+                _ => {}
+            }
+            simulation.run_steps(Duration::from_millis(30), |_| {});
+            simulation.send_deletion(leader)
+        }));
+        let uids = Vec::from_iter(writes.iter().map(|write| simulation.wait_for_uid(write)));
+        assert_eq!(uids, Vec::from_iter((1..=60).map(Ok)));
+    });
+}
