@@ -245,6 +245,16 @@ impl ClusterClock {
         (timestamp.process_id == self.process_id).then_some(timestamp.boot_time)
     }
 
+    pub fn get_process_id(&self) -> u64 {
+        self.process_id
+    }
+
+    /// Returns `None` unless a process answers at `address`.
+    pub async fn read_process_id(&self, address: &str) -> Option<u64> {
+        let reading = self.endpoint.call(address, &ReadClock, MAX_SAMPLE_ROUND_TRIP).await.ok()?;
+        Some(reading.timestamp.process_id)
+    }
+
     /// Names this process's `boot_time` to other nodes.
     pub fn build_timestamp(&self, boot_time: Duration) -> BootTimestamp {
         BootTimestamp { process_id: self.process_id, boot_time }

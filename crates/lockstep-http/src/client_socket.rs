@@ -2,9 +2,15 @@
 //! writes that waited in a socket from those that were sent since.
 
 use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use hyper::header::TRANSFER_ENCODING;
+use hyper::http::request::Parts;
 use lockstep_cluster::ClientConnection;
+
+use crate::connections::ConnectionState;
 
 /// A request that follows the accept this soon may have waited for it, behind a TLS handshake.
 const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
@@ -13,7 +19,7 @@ const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 /// would swap requests that are less far apart.
 const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
-/// The node may have been paused during a longer request, so those pipelined behind it keep its age.
+/// The node may have been paused during a longer request, so those pipelined behind it have waited too.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
@@ -23,42 +29,93 @@ pub(crate) struct ClientSocket {
     accepted_at: Instant,
     /// How long the first bytes had waited by then.
     accept_delay: Duration,
-    /// When the last request of at most `MAX_REQUEST_DURATION` ended.
     responded_at: Option<Instant>,
+    /// When the last request of at most `MAX_REQUEST_DURATION` ended.
+    responded_promptly_at: Option<Instant>,
 }
 
 impl ClientSocket {
     pub(crate) fn new(socket: RawFd) -> Self {
         let accept_delay = read_tcp_state(socket).unwrap_or_default().time_since_data;
-        Self { socket, accepted_at: Instant::now(), accept_delay, responded_at: None }
+        Self {
+            socket,
+            accepted_at: Instant::now(),
+            accept_delay,
+            responded_at: None,
+            responded_promptly_at: None,
+        }
     }
 
     pub(crate) fn record_response(&mut self) {
-        if self.get_arrival_time().elapsed() <= MAX_REQUEST_DURATION {
-            self.responded_at = Some(Instant::now());
+        if self.get_wait_start_time().elapsed() <= MAX_REQUEST_DURATION {
+            self.responded_promptly_at = Some(Instant::now());
         }
+        self.responded_at = Some(Instant::now());
     }
 
     /// When the current request reached this machine, or had its turn if it was pipelined.
     pub(crate) fn get_arrival_time(&self) -> Instant {
+        self.get_last_data_time(self.responded_at)
+    }
+
+    /// Since when the client may have waited for the current request. This decides whether it may
+    /// have timed out, and never the order of writes.
+    pub(crate) fn get_wait_start_time(&self) -> Instant {
+        let time = self.get_last_data_time(self.responded_promptly_at);
+        let follows_handshake = self.responded_at.is_none()
+            && self.accepted_at.elapsed() < HANDSHAKE_DURATION
+            && self.accept_delay > HANDSHAKE_DURATION;
+        let connected_at = self.accepted_at.checked_sub(self.accept_delay);
+        connected_at.filter(|_| follows_handshake).unwrap_or(time).min(time)
+    }
+
+    fn get_last_data_time(&self, min_time: Option<Instant>) -> Instant {
         let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
-        if let Some(responded_at) = self.responded_at {
-            age = age.min(responded_at.elapsed());
+        if let Some(min_time) = min_time {
+            age = age.min(min_time.elapsed());
         }
         if age <= MAX_TICK_DURATION {
             age = Duration::ZERO;
-        }
-        if self.accepted_at.elapsed() < HANDSHAKE_DURATION && self.accept_delay > HANDSHAKE_DURATION
-        {
-            age = age.max(self.accepted_at.elapsed() + self.accept_delay);
         }
         Instant::now().checked_sub(age).unwrap_or(self.accepted_at)
     }
 }
 
-impl ClientConnection for ClientSocket {
+/// The connection of one write.
+pub(crate) struct WriteConnection {
+    state: Arc<ConnectionState>,
+    /// The size of the head and the body. `None` for a chunked body.
+    request_bytes: Option<u64>,
+}
+
+impl WriteConnection {
+    pub(crate) fn new(state: Arc<ConnectionState>, head: &Parts, body_bytes: u64) -> Self {
+        let header_sizes = (head.headers.iter())
+            .map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+        let head_bytes = format!("{} {} HTTP/1.1\r\n\r\n", head.method, head.uri).len()
+            + header_sizes.sum::<usize>();
+        let is_chunked = head.headers.contains_key(TRANSFER_ENCODING);
+        Self {
+            state,
+            request_bytes: (!is_chunked).then(|| body_bytes.saturating_add(head_bytes as u64)),
+        }
+    }
+}
+
+impl std::fmt::Debug for WriteConnection {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_tuple("WriteConnection").field(&self.state.socket).finish()
+    }
+}
+
+impl ClientConnection for WriteConnection {
     fn is_closed(&self) -> bool {
-        read_tcp_state(self.socket).unwrap_or_default().is_closed
+        read_tcp_state(self.state.socket).unwrap_or_default().is_closed
+    }
+
+    fn has_later_bytes(&self) -> bool {
+        let read_bytes = self.state.read_bytes.load(Ordering::Relaxed);
+        self.request_bytes.is_some_and(|request_bytes| read_bytes > request_bytes)
     }
 }
 
@@ -91,7 +148,7 @@ fn read_tcp_state(_socket: RawFd) -> Option<TcpState> {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::os::fd::AsRawFd;
 
@@ -113,7 +170,25 @@ mod tests {
             assert!(socket.get_arrival_time() >= responded_at);
         }
         std::thread::sleep(MAX_REQUEST_DURATION);
+        let responded_at = Instant::now();
         socket.record_response();
-        assert!(socket.get_arrival_time().elapsed() >= MAX_REQUEST_DURATION);
+        assert!(socket.get_wait_start_time().elapsed() >= MAX_REQUEST_DURATION);
+        assert!(socket.get_arrival_time() >= responded_at);
+    }
+
+    #[test]
+    fn a_late_accept_backdates_no_arrival() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(b"a").unwrap();
+        std::thread::sleep(HANDSHAKE_DURATION * 3 / 2);
+        let (mut server, _) = listener.accept().unwrap();
+        let mut socket = ClientSocket::new(server.as_raw_fd());
+        let min_time = Instant::now() - 2 * MAX_TICK_DURATION;
+        client.write_all(b"b").unwrap();
+        server.read_exact(&mut [0; 2]).unwrap();
+        assert!(socket.get_arrival_time() >= min_time);
+        socket.record_response();
+        assert!(socket.get_wait_start_time() >= min_time);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, AbortRegistration};
@@ -35,6 +36,8 @@ enum Activity {
 pub(crate) struct ConnectionState {
     pub socket: RawFd,
     pub client_socket: Mutex<ClientSocket>,
+    /// The plaintext bytes that were read since the last response.
+    pub read_bytes: AtomicU64,
     activity: Mutex<Activity>,
     abort_handle: AbortHandle,
 }
@@ -89,6 +92,7 @@ impl ConnectionTable {
         let state = Arc::new(ConnectionState {
             socket,
             client_socket: ClientSocket::new(socket).into(),
+            read_bytes: AtomicU64::new(0),
             activity,
             abort_handle,
         });

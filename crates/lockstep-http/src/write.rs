@@ -15,13 +15,15 @@ use lockstep_cluster::{ClientState, TaskRequest};
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
-use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, TaskUid};
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, TaskUid};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value, json};
 use strum::VariantNames;
+use tokio::sync::watch;
 
 use crate::Api;
+use crate::client_socket::WriteConnection;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::request::Request;
 use crate::request::body::BodyReader;
@@ -78,10 +80,17 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
             }
         };
     let socket = request.get_client_socket();
+    let declared_bytes = request.body.declared_bytes();
     let client = ClientState {
-        connection: socket.map(|socket| Arc::new(socket) as _),
-        declared_bytes: request.body.declared_bytes(),
-        last_byte_time: request.body.watch_last_byte_time(),
+        connection: request
+            .connection
+            .clone()
+            .map(|state| Arc::new(WriteConnection::new(state, &request.head, declared_bytes)) as _),
+        declared_bytes,
+        last_byte_time: request
+            .body
+            .watch_last_byte_time()
+            .or_else(|| Some(watch::channel(Some(socket?.get_arrival_time().into())).1)),
         ..Default::default()
     };
     // A task that an undo repeats shares its idempotency key with the nodes' attempts at it.
@@ -93,7 +102,7 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
         client,
         ..task
     };
-    let arrived_at = socket.map_or_else(Instant::now, |socket| socket.get_arrival_time());
+    let arrived_at = socket.map_or_else(Instant::now, |socket| socket.get_wait_start_time());
     Ok(PendingWrite { task, arrived_at })
 }
 
@@ -200,6 +209,10 @@ pub(crate) async fn submit_stream(
     start_submission(api, request.route.success_status, write, payload, || json!({})).await
 }
 
+fn build_aborted_error() -> ApiError {
+    api_error!(ErrorCode::MalformedPayload, "The upload was aborted.")
+}
+
 /// A document payload that is being received and validated.
 struct DocumentUpload<'a> {
     body: &'a mut BodyReader,
@@ -271,9 +284,7 @@ pub(crate) async fn submit_documents(
     // The channel also closes when the client disconnects, which must not register a prefix.
     let final_count = document_count.clone();
     let completeness_check = futures::stream::iter([()]).filter_map(move |()| {
-        let build_error =
-            || Err(api_error!(ErrorCode::MalformedPayload, "The upload was aborted."));
-        std::future::ready(final_count.get().is_none().then(build_error))
+        std::future::ready(final_count.get().is_none().then(|| Err(build_aborted_error())))
     });
     let chunks = futures::stream::iter([first_bytes.into()]).chain(receiver);
     let payload = chunks.map(Ok).chain(completeness_check).boxed();

@@ -131,6 +131,9 @@ pub struct RegisterTask {
     /// The write had reached a node by this time. `None` below cluster version 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_at: Option<TimestampMicros>,
+    /// Whether a settings task may change `versionAttribute`. `false` below cluster version 3.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub changes_version_attribute: bool,
 }
 
 impl RegisterTask {
@@ -149,6 +152,7 @@ impl RegisterTask {
             engine_version: None,
             original_enqueued_at: None,
             arrived_at: None,
+            changes_version_attribute: false,
         }
     }
 

@@ -22,6 +22,9 @@ pub struct ReplayTask {
     pub original_enqueued_at: Option<TimestampMicros>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived_at: Option<TimestampMicros>,
+    /// As in `RegisterTask`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub changes_version_attribute: bool,
     /// The client's idempotency key, which a cluster that is restored from an archive must know.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client_key: Option<Box<crate::IdempotencyKey>>,

@@ -41,6 +41,7 @@ impl Log {
         RegisterTask {
             original_enqueued_at: None,
             arrived_at: None,
+            changes_version_attribute: false,
             operation: TaskOperation::Index(IndexOperation::DeleteDocumentsById {
                 index_uid: "parts".into(),
                 version: None,

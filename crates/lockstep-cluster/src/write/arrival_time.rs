@@ -31,13 +31,17 @@ pub(super) struct ArrivalStamp {
     /// Whether the write has lost a reservation, which clients may have seen in the queue.
     #[serde(default)]
     pub was_reserved: bool,
+    /// The write may be this much older than `age`.
+    #[serde(default)]
+    pub max_age_error: Duration,
 }
 
 /// The bounds of an arrival time on the leader's boot clock. `earliest` and `latest` are narrow, and
 /// assume correct clocks. The strict bounds hold for every tolerated clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ArrivalTime {
-    local_time: BootTimestamp,
+    /// `None` if the submitter knows only bounds.
+    local_time: Option<BootTimestamp>,
     /// How far the rate of the submitter's clock may have moved the bounds, if the write is old.
     max_drift: Duration,
     pub earliest: Duration,
@@ -55,13 +59,17 @@ impl ArrivalStamp {
         let bounds = self.strict_bounds?;
         let strict_earliest = clock.resolve_timestamp(bounds.lower_bound)?;
         let max_drift = add_drift_margin(self.age) - self.age;
-        let earliest = earliest_sent_at.saturating_sub(self.age);
+        let mut earliest = earliest_sent_at.saturating_sub(self.age);
+        if self.was_reserved {
+            // No write that was sent after the reservation was listed is concurrent with this one.
+            earliest = earliest.min(strict_earliest.saturating_sub(MAX_CONCURRENT_INTERVAL));
+        }
         Some(ArrivalTime {
-            local_time: self.local_time,
+            local_time: self.max_age_error.is_zero().then_some(self.local_time),
             max_drift: if self.age > MAX_EXACT_AGE { max_drift } else { Duration::ZERO },
-            earliest: if self.was_reserved { earliest.min(strict_earliest) } else { earliest },
+            earliest: earliest.saturating_sub(self.max_age_error),
             latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
-            strict_earliest,
+            strict_earliest: strict_earliest.saturating_sub(self.max_age_error),
             strict_latest: (strict_earliest + bounds.max_error)
                 .min(now.saturating_sub(self.age - max_drift)),
             was_reserved: self.was_reserved,
@@ -70,6 +78,11 @@ impl ArrivalStamp {
 }
 
 impl ArrivalTime {
+    /// The time from this arrival until `other`, if one clock has measured both.
+    fn measure_interval(&self, other: &Self) -> Option<Duration> {
+        self.local_time?.measure_interval(other.local_time?)
+    }
+
     /// Intersects the strict bounds with those of another attempt of the same write.
     pub fn narrow_bounds(&mut self, other: &Self) {
         self.strict_earliest = self.strict_earliest.max(other.strict_earliest);
@@ -80,7 +93,7 @@ impl ArrivalTime {
     /// `listed_at`. No clock error makes this true for a write that was sent after that.
     pub fn precedes(&self, other: &Self, listed_at: Option<Duration>) -> bool {
         let listed_at = if other.was_reserved { Some(Duration::ZERO) } else { listed_at };
-        match self.local_time.measure_interval(other.local_time) {
+        match self.measure_interval(other) {
             Some(interval) => !interval.is_zero(),
             None => {
                 self.latest + self.max_drift + other.max_drift < other.earliest
@@ -92,8 +105,11 @@ impl ArrivalTime {
 
     /// Whether `other` may have arrived over [`MAX_CONCURRENT_INTERVAL`] after this write.
     pub fn may_precede(&self, other: &Self) -> bool {
-        let interval = self.local_time.measure_interval(other.local_time);
         let latest = if self.was_reserved { other.strict_latest } else { other.latest };
-        interval.unwrap_or(latest.saturating_sub(self.earliest)) > MAX_CONCURRENT_INTERVAL
+        match self.measure_interval(other) {
+            Some(interval) if self.was_reserved => !interval.is_zero(),
+            Some(interval) => interval > MAX_CONCURRENT_INTERVAL,
+            None => latest > self.earliest + MAX_CONCURRENT_INTERVAL,
+        }
     }
 }

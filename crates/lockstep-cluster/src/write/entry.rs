@@ -306,6 +306,8 @@ impl Work {
             membership_epoch: membership_epoch.unwrap_or(0),
             timestamp,
             arrived_at: self.arrival_timestamp,
+            changes_version_attribute: submission.changes_version_attribute
+                && self.arrival_timestamp.is_some(),
             request_id: Some(submission.request_id),
             ..submission.record.clone()
         })

@@ -14,6 +14,7 @@ mod pause;
 mod registrar;
 mod staging_monitor;
 mod submitter;
+mod submitter_monitor;
 
 use std::sync::Arc;
 

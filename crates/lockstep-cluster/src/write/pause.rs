@@ -1,11 +1,14 @@
 //! Detects that this process did not run for a while. A write that waited through such a pause may
 //! have been given up by its client, and registering it would revert the client's later writes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_runtime::Clock;
 use parking_lot::Mutex;
+
+use super::arrival_time::MAX_CONCURRENT_INTERVAL;
 
 /// A write that is not yet in the log is refused after waiting this long in a paused process.
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
@@ -19,11 +22,17 @@ pub(super) struct PauseDetector {
     clock: Arc<dyn Clock>,
     /// The boot times of the last tick, and of the end of the last pause.
     times: Mutex<(Duration, Option<Duration>)>,
+    /// The last interval between two ticks that has ended late.
+    last_stall: Mutex<Range<Duration>>,
 }
 
 impl PauseDetector {
     pub fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { times: Mutex::new((clock.get_boot_time(), None)), clock }
+        Self {
+            times: Mutex::new((clock.get_boot_time(), None)),
+            last_stall: Mutex::default(),
+            clock,
+        }
     }
 
     pub async fn run(&self) {
@@ -38,11 +47,25 @@ impl PauseDetector {
         self.find_last_pause_end().is_some_and(|end| arrived_at < end + DELIVERY_DELAY)
     }
 
+    /// How long a request may have waited unread before the boot time `arrived_at`.
+    pub fn get_max_unread_duration(&self, arrived_at: Duration) -> Duration {
+        self.find_last_pause_end();
+        let Range { start, end } = *self.last_stall.lock();
+        if arrived_at < end + DELIVERY_DELAY {
+            arrived_at.saturating_sub(start)
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// Every call is a tick, because a request may run before the timer does after a pause.
     fn find_last_pause_end(&self) -> Option<Duration> {
         let (last_tick, last_pause_end) = &mut *self.times.lock();
         let now = self.clock.get_boot_time();
         let gap = now - std::mem::replace(last_tick, now);
+        if gap > TICK_INTERVAL + MAX_CONCURRENT_INTERVAL {
+            *self.last_stall.lock() = now - gap..now;
+        }
         if gap > MAX_PAUSE {
             tracing::warn!(?gap, "this process was paused; refusing the writes that waited in it");
             *last_pause_end = Some(now);

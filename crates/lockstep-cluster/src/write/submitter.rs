@@ -25,6 +25,7 @@ use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp};
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
 use super::registrar::Registrar;
 use super::staging_monitor::{StagingMonitor, StalledUploads};
+use super::submitter_monitor::generate_request_id;
 use crate::clock::BootTimestamp;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
@@ -70,6 +71,9 @@ pub trait ClientConnection: std::fmt::Debug + Send + Sync {
     /// Whether the client has closed the connection, even if its handler has not run since. The
     /// result is arbitrary once [`ClientState::is_disconnected`] is set.
     fn is_closed(&self) -> bool;
+
+    /// Whether the arrival time of the completely received request may be that of later bytes.
+    fn has_later_bytes(&self) -> bool;
 }
 
 /// Tells whether a client may have given up. Its write is then refused, unless it is already in the
@@ -101,6 +105,9 @@ pub(super) struct SubmitTask {
     /// As in [`ArrivalStamp`].
     #[serde(skip)]
     was_reserved: bool,
+    /// As in [`ArrivalStamp`].
+    #[serde(skip)]
+    max_age_error: Duration,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
@@ -130,6 +137,7 @@ impl LeaderRequest for SubmitTask {
             sent_at: clock.bound_leader_time(view),
             strict_bounds: clock.bound_leader_time_strictly(view, time),
             was_reserved: self.was_reserved,
+            max_age_error: self.max_age_error,
         });
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
@@ -196,8 +204,19 @@ impl SubmitTask {
             arrived_at,
             last_byte_at: None,
             was_reserved: false,
+            max_age_error: Duration::ZERO,
             first_attempt: Arc::default(),
         })
+    }
+
+    fn set_last_byte_time(&mut self, writer: &Writer, last_byte_at: Option<Duration>) {
+        self.last_byte_at = last_byte_at;
+        if let Some((time, connection)) = last_byte_at.zip(self.client.connection.as_ref()) {
+            let duration = writer.registrar.pauses.get_max_unread_duration(time);
+            if !duration.is_zero() && connection.has_later_bytes() {
+                self.max_age_error = duration;
+            }
+        }
     }
 
     fn is_abandoned(&self, writer: &Writer) -> bool {
@@ -364,13 +383,14 @@ impl Writer {
             };
             let request_id = match &reservation.task {
                 Some(task) => task.submission.request_id,
-                None => self.node.runtime.random.generate_u128(),
+                None => generate_request_id(&self.node.replica.context),
             };
             let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
             let details = build_details();
             let mut task =
                 SubmitTask::new(&self.node, request, request_id, arrived_at, descriptor, details)?;
-            (task.last_byte_at, task.was_reserved) = (Some(last_byte_at), was_reserved);
+            task.set_last_byte_time(self, Some(last_byte_at));
+            task.was_reserved = was_reserved;
             reservation.transfer_position(&mut task);
             task.register_task(self).await
         };
@@ -412,11 +432,11 @@ impl Writer {
         }
         let declared_bytes = request.client.declared_bytes;
         let request = TaskRequest { idempotency_key: None, ..request.clone() };
-        let request_id = self.node.runtime.random.generate_u128();
+        let request_id = generate_request_id(&self.node.replica.context);
         *reservation =
             SubmitTask::new(&self.node, request, request_id, arrived_at, None, None).ok();
         if let Some(task) = reservation {
-            task.last_byte_at = last_byte_at;
+            task.set_last_byte_time(self, last_byte_at);
             (task.submission.intent, task.submission.declared_bytes) =
                 (Intent::Reserve, declared_bytes);
             drop(task.wait_for_decision(self).await);
@@ -432,7 +452,7 @@ impl Writer {
         let mut task = SubmitTask::new(
             &self.node,
             request,
-            self.node.runtime.random.generate_u128(),
+            generate_request_id(&self.node.replica.context),
             self.node.runtime.clock.get_boot_time(),
             None,
             details_json,

@@ -244,8 +244,33 @@ impl BodyReader {
 
     /// Reads a whole JSON body, without its byte order mark.
     pub(crate) async fn read_json_text(&mut self, max_bytes: u64) -> ApiResult<Bytes> {
+        self.finish_json_text(Vec::new(), max_bytes).await
+    }
+
+    /// Reads a small body, or the first chunks of a larger one.
+    pub(crate) async fn read_prefix(&mut self, max_bytes: u64) -> ApiResult<Vec<u8>> {
         let mut buffer = Vec::new();
-        while let Some(chunk) = self.read_chunk(max_bytes).await? {
+        while buffer.len() as u64 <= MAX_SMALL_BODY_BYTES
+            && let Some(chunk) = self.read_chunk(max_bytes).await?
+        {
+            buffer.extend_from_slice(&chunk);
+        }
+        Ok(buffer)
+    }
+
+    /// Like [`Self::read_json_text`], after [`Self::read_prefix`] has returned `buffer`.
+    pub(crate) async fn finish_json_text(
+        &mut self,
+        mut buffer: Vec<u8>,
+        max_bytes: u64,
+    ) -> ApiResult<Bytes> {
+        while (buffer.is_empty() || !self.is_finished)
+            && let Some(chunk) = self.read_chunk(max_bytes).await?
+        {
+            if self.received_bytes > MAX_SMALL_BODY_BYTES {
+                // Decompression must not keep the connection from receiving the last byte.
+                tokio::task::yield_now().await;
+            }
             if self.received_bytes > STREAM_BUFFER_BYTES {
                 self.reserve_memory(chunk.len() as u64)?;
             }

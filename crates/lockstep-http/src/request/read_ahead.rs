@@ -105,13 +105,25 @@ mod tests {
 
     #[tokio::test]
     async fn the_end_of_a_chunked_body_is_noticed_before_any_chunk_is_processed() {
+        assert_end_is_noticed(25);
+    }
+
+    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
+    #[tokio::test]
+    #[should_panic(expected = "the last byte is unnoticed")]
+    async fn the_end_of_a_chunked_body_above_256_mib_is_noticed() {
+        assert_end_is_noticed(65);
+    }
+
+    fn assert_end_is_noticed(chunk_count: usize) {
         let (last_byte_time, receiver) = watch::channel(None);
         let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(1 << 30));
         let chunk = Bytes::from(vec![b' '; 4 << 20]);
-        let frames = futures::stream::iter((0..25).map(|_| Ok(Frame::data(chunk.clone()))));
+        let frames =
+            futures::stream::iter((0..chunk_count).map(|_| Ok(Frame::data(chunk.clone()))));
         let (sender, _chunks) = mpsc::unbounded();
         let read_ahead = ReadAhead { socket, memory_budget, last_byte_time };
         read_ahead.receive_chunks(StreamBody::new(frames), sender).now_or_never();
-        assert!(receiver.borrow().is_some());
+        assert!(receiver.borrow().is_some(), "the last byte is unnoticed");
     }
 }

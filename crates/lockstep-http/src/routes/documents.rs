@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use bytes::Bytes;
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_index::filter::parse_deletion_filter;
@@ -15,11 +14,10 @@ use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
-use crate::config::MAX_ID_LIST_BODY_BYTES;
 use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
-use crate::write::id_list::submit_deletion;
+use crate::write::id_list::{submit_deletion, submit_deletion_body};
 use crate::write::{submit_documents, submit_task};
 
 pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
@@ -194,22 +192,22 @@ pub(super) async fn write_documents(
     submit_documents(api, request, operation, format).await
 }
 
-async fn submit_id_list(api: &Api, request: &mut Request, ids_json: Bytes) -> ApiResult {
-    let operation = IndexOperation::DeleteDocumentsById {
+fn build_id_deletion(request: &Request) -> ApiResult<IndexOperation> {
+    Ok(IndexOperation::DeleteDocumentsById {
         index_uid: request.index_uid.clone(),
         version: parse_version_parameter(request)?,
-    };
-    submit_deletion(api, request, operation, ids_json).await
+    })
 }
 
 pub(super) async fn delete_document(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let ids_json = serialize_json(&[&request.resource_id]);
-    submit_id_list(api, request, ids_json.into()).await
+    let operation = build_id_deletion(request)?;
+    submit_deletion(api, request, operation, ids_json.into()).await
 }
 
 pub(super) async fn delete_by_ids(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let ids_json = request.body.read_json_text(MAX_ID_LIST_BODY_BYTES).await?;
-    submit_id_list(api, request, ids_json).await
+    let operation = build_id_deletion(request)?;
+    submit_deletion_body(api, request, operation).await
 }
 
 pub(super) async fn delete_by_filter(

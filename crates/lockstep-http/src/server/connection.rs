@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -15,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use super::TlsAcceptor;
@@ -53,11 +55,20 @@ impl Connection {
         if self.entry.is_some() { timeout } else { REFUSAL_TIMEOUT }
     }
 
-    async fn serve_requests(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
+    async fn serve_requests(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
         let config = &self.api.config;
+        let mut stream = InspectReader::new(stream, |bytes| {
+            if let Some(entry) = &self.entry {
+                entry.state.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            }
+        });
         let service = service_fn(|request| async {
             let response = match &self.entry {
-                Some(entry) => handle_request(&self.api, &entry.state, request).await,
+                Some(entry) => {
+                    let response = handle_request(&self.api, &entry.state, request).await;
+                    entry.state.read_bytes.store(0, Ordering::Relaxed);
+                    response
+                }
                 None => build_error_response(api_error!(
                     ErrorCode::TooManyRequests,
                     "This node has reached `--max-connections` ({}), and none of them is idle.",

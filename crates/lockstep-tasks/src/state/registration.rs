@@ -92,6 +92,7 @@ pub(super) fn register_task(
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
             arrived_at: record.arrived_at,
+            changes_version_attribute: record.changes_version_attribute,
             client_key: Some(stored_key).filter(|key| !key.is_generated).map(Box::new),
         },
     );

@@ -197,3 +197,52 @@ async fn long_id_list_has_its_position_while_it_is_validated() -> Result<()> {
     assert_eq!(read_final_price(&client).await?, 20);
     Ok(())
 }
+
+#[tokio::test]
+async fn compressed_id_list_has_its_position_while_it_is_decompressed() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let compress = |text: &str| {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish())
+    };
+    // Only a list that is queued before its decompression is queued although that fails.
+    let members = compress(&"1,".repeat(5000))?.repeat(3000);
+    let body = [compress("[")?, members, vec![0; 20]].concat();
+    let head = format!(
+        "POST {DOCUMENTS_PATH}/delete-batch HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer \
+         {MASTER_KEY}\r\nContent-Type: {JSON}\r\nContent-Encoding: gzip\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    wait_until("the deletion is listed", async || {
+        let mut stream = open_connection(&client).await?;
+        stream.write_all(&[head.as_bytes(), &body].concat()).await?;
+        tokio::select! {
+            entry = wait_for_queued_write(&client) => entry,
+            status = read_status(&mut stream) => anyhow::bail!("it ended with {}", status?),
+        }
+    })
+    .await?;
+    assert_eq!(read_final_price(&client).await?, 20);
+    Ok(())
+}
+
+#[tokio::test]
+async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Result<()> {
+    let (mut cluster, client) = start_cluster(3, &[]).await?;
+    load_parts(&client).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (client, follower) = (cluster.get_client(leader), (leader + 1) % 3);
+    cluster.pause_node(follower);
+    sleep(Duration::from_millis(100)).await;
+    let mut stream = send_price(&cluster.get_client(follower), 1).await?;
+    sleep(Duration::from_millis(200)).await;
+    let later = json!([{"id": 1, "price": 2}]).to_string();
+    assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
+    stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await?;
+    sleep(Duration::from_millis(100)).await;
+    cluster.resume_node(follower);
+    assert_eq!(read_status(&mut stream).await?, 503);
+    assert_eq!(read_final_price(&client).await?, 2);
+    Ok(())
+}

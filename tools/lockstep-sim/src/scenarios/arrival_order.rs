@@ -258,25 +258,52 @@ fn slow_clock_of_the_previous_leader_hides_no_later_write() {
     });
 }
 
-/// Each leader waits for the dead submitter anew, and fails before its timeout ends.
-#[test]
-#[should_panic(expected = "the write is still queued")]
-fn write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing() {
-    run_scenario(|simulation, mut leader, followers| {
-        let submitter = followers[0];
-        simulation.send_compressed_feed(submitter, 10 * LEASE_DURATION, true);
-        simulation.wait_for_queue_length(leader, 1);
+/// Kills four leaders, each before its timeout for resubmissions ends. Returns the fifth.
+fn kill_leaders(simulation: &mut Simulation, mut leader: usize) -> usize {
+    for _ in 0..4 {
+        simulation.kill_process(leader);
+        simulation.run_for_millis(1500);
+        simulation.start_hosts(&[leader]);
+        simulation.run_for_millis(2000);
+        simulation.wait_until(|simulation| simulation.find_leader().is_some());
+        leader = simulation.find_leader().expect("there is one");
+    }
+    leader
+}
+
+fn assert_dead_write_is_closed(simulation: &mut Simulation, leader: usize, submitter: usize) {
+    simulation.send_compressed_feed(submitter, 10 * LEASE_DURATION, true);
+    simulation.wait_for_queue_length(leader, 1);
+    if submitter != leader {
         simulation.crash_host(submitter);
-        for _ in 0..4 {
-            simulation.kill_process(leader);
-            simulation.run_for_millis(1500);
-            simulation.start_hosts(&[leader]);
-            simulation.run_for_millis(2000);
-            simulation.wait_until(|simulation| simulation.find_leader().is_some());
-            leader = simulation.find_leader().expect("there is one");
-        }
-        let count = simulation.get_node(leader).read_state(|state| state.queued_writes().len());
-        assert_eq!(count, 0, "the write is still queued");
+    }
+    let leader = kill_leaders(simulation, leader);
+    let count = simulation.get_node(leader).read_state(|state| state.queued_writes().len());
+    assert_eq!(count, 0, "the write is still queued");
+}
+
+#[test]
+fn write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing() {
+    run_scenario(|simulation, leader, followers| {
+        assert_dead_write_is_closed(simulation, leader, followers[0]);
+    });
+}
+
+#[test]
+fn write_of_a_restarted_node_leaves_the_queue_while_leaders_keep_failing() {
+    run_cluster(3, |simulation, leader, _| assert_dead_write_is_closed(simulation, leader, leader));
+}
+
+#[test]
+fn old_write_of_a_live_node_outlasts_a_pause_during_a_leader_change() {
+    run_scenario(|simulation, leader, followers| {
+        let feed = simulation.send_compressed_feed(followers[0], 7 * LEASE_DURATION, true);
+        simulation.run_steps(4 * LEASE_DURATION, |_| {});
+        let change = simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        simulation.crash_host(leader);
+        simulation.pause_host(followers[0], 1900);
+        assert_eq!([feed, change].map(|write| simulation.wait_for_uid(&write)), [Ok(1), Ok(2)]);
     });
 }
 

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use lockstep_types::ErrorCode;
+use lockstep_cluster::TaskRequest;
+use lockstep_tasks::TaskOperation;
+use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_scenario};
+use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
 use crate::simulation::Simulation;
+use crate::workload::VALID_INDEX;
 
 /// Nearly the tolerated difference between the rates of two clocks.
 const CLOCK_DRIFT: f64 = 0.09;
@@ -101,5 +104,29 @@ fn no_write_passes_one_whose_append_was_rejected() {
         }));
         let uids = Vec::from_iter(writes.iter().map(|write| simulation.wait_for_uid(write)));
         assert_eq!(uids, Vec::from_iter((1..=60).map(Ok)));
+    });
+}
+
+#[test]
+fn delayed_write_does_not_follow_a_later_change_of_the_version_attribute() {
+    run_cluster(3, |simulation, leader, followers| {
+        for (changes_version_attribute, expected) in
+            [(false, Ok(2)), (true, Err(ErrorCode::NoQuorum))]
+        {
+            simulation.run_for_millis(1000);
+            let arrived_at = simulation.now;
+            simulation.run_for_millis(100);
+            let index_uid = VALID_INDEX.into();
+            let operation =
+                IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
+            let settings = TaskRequest {
+                changes_version_attribute,
+                ..TaskRequest::new(TaskOperation::Index(operation))
+            };
+            assert!(simulation.run_request(leader, settings, SMALL_BYTES).is_ok());
+            let mut request = create_request();
+            request.client.request_age = simulation.now - arrived_at;
+            assert_eq!(simulation.run_request(followers[0], request, SMALL_BYTES), expected);
+        }
     });
 }

@@ -17,6 +17,7 @@ use super::arrival_time::ARRIVAL_ORDER_VERSION;
 use super::entry::{Arrival, Outcome};
 use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
+use super::submitter_monitor::SubmitterMonitor;
 use crate::apply::{Preparer, TaskCost};
 use crate::consensus::ConsensusError;
 use crate::leader_call::AttemptError;
@@ -62,6 +63,7 @@ pub(crate) struct Registrar {
     pub(super) preparer: Arc<Preparer>,
     pub(super) retention: Arc<RetentionPlanner>,
     pub(super) pauses: PauseDetector,
+    submitters: SubmitterMonitor,
     sender: mpsc::UnboundedSender<Arrival>,
     receiver: Mutex<mpsc::UnboundedReceiver<Arrival>>,
 }
@@ -75,6 +77,7 @@ impl Registrar {
             preparer: replica.preparer.clone(),
             retention: replica.retention.clone(),
             pauses: PauseDetector::new(replica.context.runtime.clock.clone()),
+            submitters: SubmitterMonitor::default(),
             sender,
             receiver: Mutex::new(receiver),
         }
@@ -82,7 +85,12 @@ impl Registrar {
 
     /// Never returns.
     pub async fn run(&self) {
-        futures::future::join(self.pauses.run(), self.run_sessions()).await;
+        futures::future::join3(
+            self.pauses.run(),
+            self.submitters.run(&self.context),
+            self.run_sessions(),
+        )
+        .await;
     }
 
     async fn run_sessions(&self) {

@@ -36,6 +36,8 @@ use crate::write::order::{Scope, WriteSetState};
 
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
 const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same if that submitter has long been dead. A retry on another node may have joined the write.
+const DEAD_SUBMITTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// For this many heartbeat intervals a new leader only sorts new writes. Those that waited for it
 /// are repeated after one interval.
@@ -82,6 +84,7 @@ pub(super) struct Session<'a> {
     submitter_delays: SubmitterDelays,
     /// When the writes that waited for this leader are expected to have reached it.
     sorted_at: Instant,
+    started_at: Instant,
     pacer: BatchPacer,
     next_maintenance_at: Instant,
 }
@@ -107,6 +110,7 @@ impl<'a> Session<'a> {
             submitter_delays: SubmitterDelays::new(),
             sorted_at: Instant::now()
                 + registrar.config.raft.heartbeat_interval * SORTING_HEARTBEAT_COUNT,
+            started_at: Instant::now(),
             pacer: BatchPacer::new(),
             next_maintenance_at: Instant::now(),
         }

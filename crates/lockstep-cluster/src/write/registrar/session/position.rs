@@ -222,7 +222,8 @@ impl Session<'_> {
             let tasks = task_uids.iter().map(|&uid| {
                 let task =
                     state.get_replay_tasks_from(uid).next().filter(|task| task.uid == uid)?;
-                Some(task.operation.clone().map(|operation| (operation, task.payload)))
+                let content = task.operation.clone().map(|operation| (operation, task.payload));
+                Some(content.map(|content| (content, task.changes_version_attribute)))
             });
             tasks.collect()
         });
@@ -275,20 +276,24 @@ fn list_tasks_since(
         .filter_map(|(task, is_match)| is_match.then_some(task))
 }
 
+/// Each of `later_writes` comes with whether it changes `versionAttribute`.
 async fn has_conflict(
     preparer: &Preparer,
     scope: Scope,
     content: WriteContent,
-    later_writes: Vec<WriteContent>,
+    later_writes: Vec<(WriteContent, bool)>,
 ) -> bool {
     let read_write_set = async |(operation, payload): &WriteContent| {
         preparer.read_write_set(operation, preparer.read_payload((*payload)?).await.ok()?).await
     };
     let mut position = Position::new(0, Vec::new(), scope, true);
-    for later_content in later_writes {
+    for (later_content, changes_version_attribute) in later_writes {
         let operation = &later_content.0;
         let task_type = TaskOperation::Index(operation.clone()).task_type();
-        let later_scope = Scope::new(task_type, operation.has_write_set());
+        let later_scope = match changes_version_attribute {
+            true => Scope::Index,
+            false => Scope::new(task_type, operation.has_write_set()),
+        };
         let mut later = Position::new(1, Vec::new(), later_scope, true);
         if find_conflict(&position, &mut later).is_none() {
             if let WriteSetState::Unread = position.write_set {

@@ -11,7 +11,7 @@ use lockstep_tasks::{
 use lockstep_types::TimestampMicros;
 use tokio::time::{Instant, timeout_at};
 
-use super::{JobResult, Proposal, Session, build_queue_full_error};
+use super::{DEAD_SUBMITTER_TIMEOUT, JobResult, Proposal, Session, build_queue_full_error};
 use crate::apply::TaskCost;
 use crate::write::entry::{Entry, JobHandle, Listing, Stage};
 use crate::write::messages::{
@@ -123,12 +123,15 @@ impl<'a> Session<'a> {
     fn refuse_expired_writes(&mut self) {
         let now = Instant::now();
         for offset in (0..self.entries.len()).rev() {
-            let work = &self.entries[offset].work;
+            let Entry { position, work } = &self.entries[offset];
+            let is_orphaned = work.submission.is_none()
+                && now >= self.started_at + DEAD_SUBMITTER_TIMEOUT
+                && self.registrar.submitters.is_submitter_dead(position.id);
             match work.listing {
                 Listing::Unlisted if self.registrar.pauses.has_paused_since(work.arrived_at) => {
                     self.refuse_write(offset, build_abandoned_error());
                 }
-                Listing::Listed if now >= work.close_at => {
+                Listing::Listed if now >= work.close_at || is_orphaned => {
                     self.refuse_write(offset, build_closed_write_error());
                 }
                 _ => {}

@@ -1,0 +1,77 @@
+//! Finds the queued writes whose submitter has died.
+//!
+//! The log has no heartbeats, so a new leader cannot tell how long a submitter has been silent. Each
+//! voter therefore probes the submitters itself, and leaders that fail do not restart the timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use lockstep_tasks::RequestId;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::arrival_time::ARRIVAL_ORDER_VERSION;
+use crate::replica::ReplicaContext;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A count, so that a pause of this node fails only one probe.
+const MAX_FAILED_PROBE_COUNT: u32 = 4;
+
+/// The bits of a request id that name its submitter's process.
+const PROCESS_MASK: RequestId = (u32::MAX as RequestId) << 96;
+
+pub(super) fn generate_request_id(context: &ReplicaContext) -> RequestId {
+    embed_process_id(context.runtime.random.generate_u128(), context.clock.get_process_id())
+}
+
+fn embed_process_id(request_id: RequestId, process_id: u64) -> RequestId {
+    (request_id & !PROCESS_MASK) | ((RequestId::from(process_id) << 64) & PROCESS_MASK)
+}
+
+#[derive(Default)]
+pub(super) struct SubmitterMonitor {
+    /// For each queued write, the consecutive probes that its process has not answered.
+    failed_probe_counts: Mutex<BTreeMap<RequestId, u32>>,
+}
+
+impl SubmitterMonitor {
+    pub fn is_submitter_dead(&self, id: RequestId) -> bool {
+        self.failed_probe_counts
+            .lock()
+            .get(&id)
+            .is_some_and(|count| *count >= MAX_FAILED_PROBE_COUNT)
+    }
+
+    /// Never returns.
+    pub async fn run(&self, context: &ReplicaContext) {
+        loop {
+            join(self.probe_submitters(context), sleep(PROBE_INTERVAL)).await;
+        }
+    }
+
+    async fn probe_submitters(&self, context: &ReplicaContext) {
+        let view = context.consensus.get_view();
+        let writes = context.consensus.read_state(|state| {
+            // The request ids of an earlier release name no process.
+            let is_enabled =
+                view.is_voter(view.node_id) && state.cluster_version() >= ARRIVAL_ORDER_VERSION;
+            let writes = state.queued_writes().filter(|_| is_enabled);
+            Vec::from_iter(writes.map(|write| (write.request_id, write.submitter.clone())))
+        });
+        let names = BTreeSet::from_iter(writes.iter().map(|(_, name)| name));
+        let submitters = view.members.values().filter(|member| names.contains(&member.name));
+        let probes = submitters.map(|member| async {
+            Some((&member.name, context.clock.read_process_id(&member.address).await?))
+        });
+        let process_ids = BTreeMap::from_iter(join_all(probes).await.into_iter().flatten());
+        let mut counts = self.failed_probe_counts.lock();
+        *counts =
+            BTreeMap::from_iter(writes.iter().map(|(id, name)| match process_ids.get(name) {
+                Some(process_id) if embed_process_id(*id, *process_id) == *id => (*id, 0),
+                // The node has restarted.
+                Some(_) => (*id, MAX_FAILED_PROBE_COUNT),
+                None => (*id, counts.get(id).unwrap_or(&0) + 1),
+            }));
+    }
+}
