@@ -25,6 +25,8 @@ const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_STAMP_SAMPLE_AGE: Duration = Duration::from_secs(30);
 /// The rates of two boot clocks differ by at most one part in this many.
 const CLOCK_RATE_ERROR_DIVISOR: u32 = 10;
+/// Correct clocks differ by less than one part in this many, even while NTP slews them.
+const NORMAL_RATE_ERROR_DIVISOR: u32 = 500;
 /// A node's own clock is more precise than the samples, and is used while it is this near the median.
 const MAX_OWN_CLOCK_ERROR_MICROS: u64 = 1_000_000;
 
@@ -67,6 +69,16 @@ struct PreciseSample {
 }
 
 impl PreciseSample {
+    /// Whether the `later` sample shows that the rates of the two clocks differ.
+    fn shows_drift(&self, later: &Self) -> bool {
+        let elapsed = later.received_at - self.received_at;
+        let margin = elapsed / NORMAL_RATE_ERROR_DIVISOR;
+        self.read_at.measure_interval(later.read_at).is_some_and(|interval| {
+            interval > elapsed + self.round_trip + margin
+                || interval + later.round_trip + margin < elapsed
+        })
+    }
+
     /// Bounds the voter's boot time at `local_time` for every tolerated pair of clocks.
     fn bound_time(&self, local_time: Duration) -> LeaderTimeEstimate {
         let extrapolate = |from: Duration| {
@@ -106,6 +118,8 @@ pub(crate) struct ClusterClock {
     /// The wall times that recent samples predicted when they were replaced, with the local boot
     /// time of that. They show a clock that has since been corrected.
     replaced_samples: Mutex<VecDeque<(TimestampMicros, Duration)>>,
+    /// The boot time of the last sample that showed a drift.
+    drifted_at: Mutex<Option<Duration>>,
     /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
     logged_time: AtomicU64,
 }
@@ -122,6 +136,7 @@ impl ClusterClock {
             samples,
             precise_samples,
             replaced_samples: Mutex::default(),
+            drifted_at: Mutex::default(),
             logged_time,
         });
         let service = this.clone();
@@ -245,6 +260,11 @@ impl ClusterClock {
         (timestamp.process_id == self.process_id).then_some(timestamp.boot_time)
     }
 
+    /// Whether recent samples show that the rate of a voter's clock differs from this node's.
+    pub fn has_drift(&self, now: Duration) -> bool {
+        self.drifted_at.lock().is_some_and(|time| now < time + MAX_STAMP_SAMPLE_AGE)
+    }
+
     pub fn get_process_id(&self) -> u64 {
         self.process_id
     }
@@ -321,15 +341,18 @@ impl ClusterClock {
             estimate.lower_bound.boot_time += return_time;
             (estimate.max_error, reading.wall_time) = (Duration::ZERO, wall_time);
         }
+        let sample =
+            PreciseSample { estimate, read_at: reading.timestamp, received_at, round_trip };
         let mut precise_samples = self.precise_samples.lock();
+        if precise_samples.get(&id).is_some_and(|old| old.shows_drift(&sample)) {
+            *self.drifted_at.lock() = Some(received_at);
+        }
         if precise_samples.get(&id).is_none_or(|old| {
             let max_drift = (received_at - old.received_at) / CLOCK_RATE_ERROR_DIVISOR;
             old.estimate.lower_bound.process_id != reading.timestamp.process_id
                 || round_trip <= old.round_trip + max_drift
         }) {
-            let read_at = reading.timestamp;
-            precise_samples
-                .insert(id, PreciseSample { estimate, read_at, received_at, round_trip });
+            precise_samples.insert(id, sample);
         }
         drop(precise_samples);
         let replaced = self.samples.lock().insert(id, (reading, received_at));

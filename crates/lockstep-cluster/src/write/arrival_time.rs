@@ -34,6 +34,20 @@ pub(super) struct ArrivalStamp {
     /// The write may be this much older than `age`.
     #[serde(default)]
     pub max_age_error: Duration,
+    /// Whether the submitter has measured different clock rates.
+    #[serde(default)]
+    pub has_drift: bool,
+    /// Set for a retry that has joined a queued write. The other fields describe the retry.
+    pub retry_delay: Option<RetryDelay>,
+}
+
+/// The time from the arrival of a write until that of its retry.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct RetryDelay {
+    min: Duration,
+    max: Duration,
+    strict_min: Duration,
+    strict_max: Duration,
 }
 
 /// The bounds of an arrival time on the leader's boot clock. `earliest` and `latest` are narrow, and
@@ -64,16 +78,21 @@ impl ArrivalStamp {
             // No write that was sent after the reservation was listed is concurrent with this one.
             earliest = earliest.min(strict_earliest.saturating_sub(MAX_CONCURRENT_INTERVAL));
         }
-        Some(ArrivalTime {
+        let time = ArrivalTime {
             local_time: self.max_age_error.is_zero().then_some(self.local_time),
-            max_drift: if self.age > MAX_EXACT_AGE { max_drift } else { Duration::ZERO },
+            max_drift: if self.has_drift && self.age > MAX_EXACT_AGE {
+                max_drift
+            } else {
+                Duration::ZERO
+            },
             earliest: earliest.saturating_sub(self.max_age_error),
             latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
             strict_earliest: strict_earliest.saturating_sub(self.max_age_error),
             strict_latest: (strict_earliest + bounds.max_error)
                 .min(now.saturating_sub(self.age - max_drift)),
             was_reserved: self.was_reserved,
-        })
+        };
+        Some(self.retry_delay.map_or(time, |delay| time.subtract_delay(delay)))
     }
 }
 
@@ -81,6 +100,28 @@ impl ArrivalTime {
     /// The time from this arrival until `other`, if one clock has measured both.
     fn measure_interval(&self, other: &Self) -> Option<Duration> {
         self.local_time?.measure_interval(other.local_time?)
+    }
+
+    pub fn measure_retry_delay(&self, retry: &Self) -> RetryDelay {
+        // Another leader's clock may have another rate.
+        let strict_min = retry.strict_earliest.saturating_sub(self.strict_latest);
+        RetryDelay {
+            min: retry.earliest.saturating_sub(self.latest),
+            max: retry.latest.saturating_sub(self.earliest),
+            strict_min: 2 * strict_min - add_drift_margin(strict_min),
+            strict_max: add_drift_margin(retry.strict_latest.saturating_sub(self.strict_earliest)),
+        }
+    }
+
+    fn subtract_delay(self, delay: RetryDelay) -> Self {
+        Self {
+            local_time: None,
+            earliest: self.earliest.saturating_sub(delay.max),
+            latest: self.latest.saturating_sub(delay.min),
+            strict_earliest: self.strict_earliest.saturating_sub(delay.strict_max),
+            strict_latest: self.strict_latest.saturating_sub(delay.strict_min),
+            ..self
+        }
     }
 
     /// Intersects the strict bounds with those of another attempt of the same write.

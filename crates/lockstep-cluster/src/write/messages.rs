@@ -7,7 +7,7 @@ use lockstep_tasks::{RegisterTask, RequestId, TaskOperation, TaskState, TaskSumm
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use super::arrival_time::ArrivalStamp;
+use super::arrival_time::{ArrivalStamp, RetryDelay};
 use crate::ClusterConfig;
 use crate::clock::BootTimestamp;
 
@@ -105,6 +105,8 @@ pub(super) enum WriteStatus {
     Duplicate(RequestId),
     /// A held write that no earlier write blocks, with the last registered task.
     Held(Option<TaskUid>),
+    /// Replaces `Duplicate` from `ARRIVAL_ORDER_VERSION` on.
+    Joined(RequestId, RetryDelay),
 }
 
 /// How often a submitter repeats a queued write. The leader closes it after a silent lease period.

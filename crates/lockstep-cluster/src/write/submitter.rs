@@ -21,7 +21,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp};
+use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp, RetryDelay};
 use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
 use super::registrar::Registrar;
 use super::staging_monitor::{StagingMonitor, StalledUploads};
@@ -108,6 +108,9 @@ pub(super) struct SubmitTask {
     /// As in [`ArrivalStamp`].
     #[serde(skip)]
     max_age_error: Duration,
+    /// As in [`ArrivalStamp`].
+    #[serde(skip)]
+    retry_delay: Option<RetryDelay>,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
@@ -138,6 +141,8 @@ impl LeaderRequest for SubmitTask {
             strict_bounds: clock.bound_leader_time_strictly(view, time),
             was_reserved: self.was_reserved,
             max_age_error: self.max_age_error,
+            has_drift: clock.has_drift(boot_time),
+            retry_delay: self.retry_delay,
         });
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
@@ -205,6 +210,7 @@ impl SubmitTask {
             last_byte_at: None,
             was_reserved: false,
             max_age_error: Duration::ZERO,
+            retry_delay: None,
             first_attempt: Arc::default(),
         })
     }
@@ -244,6 +250,10 @@ impl SubmitTask {
                 Ok(WriteStatus::Duplicate(request_id)) => {
                     // The position is that of the original request.
                     (self.submission.request_id, self.last_byte_at) = (request_id, None);
+                    (self.submission.is_queued, is_heartbeat) = (true, true);
+                }
+                Ok(WriteStatus::Joined(request_id, delay)) => {
+                    (self.submission.request_id, self.retry_delay) = (request_id, Some(delay));
                     (self.submission.is_queued, is_heartbeat) = (true, true);
                 }
                 Ok(WriteStatus::Positioned(token)) => {

@@ -130,3 +130,37 @@ fn delayed_write_does_not_follow_a_later_change_of_the_version_attribute() {
         }
     });
 }
+
+#[test]
+fn writes_of_two_nodes_keep_their_order_through_a_long_election() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(leader);
+        followers[2..].iter().for_each(|follower| simulation.pause_host(*follower, 1800));
+        let writes = [0, 1, 0, 1, 0, 1].map(|offset| {
+            simulation.run_for_millis(60);
+            simulation.send_request(followers[offset], create_request(), 1, SMALL_BYTES)
+        });
+        assert_eq!(writes.map(|write| simulation.wait_for_uid(&write)), [1, 2, 3, 4, 5, 6].map(Ok));
+    });
+}
+
+#[test]
+fn new_leader_knows_the_arrival_of_a_write_that_a_retry_has_joined() {
+    run_scenario(|simulation, leader, followers| {
+        let feed = simulation.send_compressed_feed(followers[0], 2 * LEASE_DURATION, true);
+        simulation.run_for_millis(500);
+        let request = TaskRequest { idempotency_key: Some("later".into()), ..create_request() };
+        let (request, body) = simulation.record_request(request, 1, SMALL_BYTES);
+        simulation.submit_request(leader, request.clone(), body.clone());
+        // The log lists this write last.
+        let mut earlier = create_request();
+        earlier.client.request_age = Duration::from_millis(200);
+        let earlier = simulation.send_request(followers[1], earlier, 1, SMALL_BYTES);
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        let later = simulation.submit_request(followers[2], request, body);
+        simulation.run_steps(WRITE_DURATION, |_| {});
+        simulation.crash_host(leader);
+        let uids = [feed, earlier, later].map(|write| simulation.wait_for_uid(&write));
+        assert!(matches!(uids, [Ok(1), Ok(2), Ok(3)] | [Ok(1), Err(_), Ok(2)]), "{uids:?}");
+    });
+}

@@ -214,7 +214,7 @@ impl<'a> Session<'a> {
         }
         let is_abandoned = submission.is_abandoned && !submission.is_confirmed;
         let Some(outcome) =
-            self.find_task(submission).or_else(|| self.admit_write(submission, is_abandoned))
+            self.find_task(submission).or_else(|| self.admit_write(&arrival, is_abandoned))
         else {
             return Some(arrival);
         };
@@ -260,17 +260,24 @@ impl<'a> Session<'a> {
                 None => Ok(WriteStatus::Incomplete),
             });
         }
-        self.admit_write(submission, submission.is_abandoned)
+        self.admit_write(arrival, submission.is_abandoned)
     }
 
     /// Returns `None` if the write, whose idempotency key has no task, may proceed by itself.
-    fn admit_write(&self, submission: &Submission, is_abandoned: bool) -> Option<Outcome> {
+    fn admit_write(&self, arrival: &Arrival, is_abandoned: bool) -> Option<Outcome> {
+        let submission = &arrival.submission;
         let (retention, key) = (&self.registrar.retention, &submission.record.idempotency_key);
         // Otherwise the retries of clients that time out would fill the queue.
         if let Some(original) =
             self.entries.iter().find(|entry| entry.work.is_repeated_by(submission))
         {
-            return Some(Ok(WriteStatus::Duplicate(original.position.id)));
+            let id = original.position.id;
+            return Some(Ok(match original.work.arrival_time.zip(arrival.arrival_time) {
+                Some((time, retry_time)) => {
+                    WriteStatus::Joined(id, time.measure_retry_delay(&retry_time))
+                }
+                None => WriteStatus::Duplicate(id),
+            }));
         }
         let error = if let Some(error) = &submission.validation_error {
             error.clone()
