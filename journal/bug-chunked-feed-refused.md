@@ -14,3 +14,7 @@ tester's script then succeeded. A feed that gets further ahead of its validation
 **Test.** `the_end_of_a_chunked_body_is_noticed_before_any_chunk_is_processed`.
 
 **Cost.** Up to 256 MiB of the memory budget for each chunked upload.
+
+**Open.** A feed that gets over 256 MiB ahead: `the_end_of_a_chunked_body_above_256_mib_is_noticed` is expected
+to fail. Reading up to `--max-payload-bytes` ahead would let one upload take the memory budget from all other
+requests. Reading in bursts makes the delay rarer and longer by the same factor. Neither was built.

@@ -40,3 +40,10 @@ neither acknowledged nor listed, by the drift over their age plus 1 s.
 
 **Cost.** A few bytes in each attempt. A delayed write is refused, instead of passing a conflicting listed one,
 if it is earlier by less than about a tenth of its delay, or a fifth after a leader change.
+
+## Third round
+
+An independent model tester of write histories found that the first fix refused writes on correct clocks: price
+changes that were 100 ms apart waited 1.8 s for an election, and could not pass each other. That margin now
+applies only for 30 s after two clock samples of a submitter have shown a drift above 0.2%. Test:
+`writes_of_two_nodes_keep_their_order_through_a_long_election`.

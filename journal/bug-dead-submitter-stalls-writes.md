@@ -1,4 +1,4 @@
-# Writes stalled while leaders kept failing (open)
+# Writes stalled while leaders kept failing
 
 **Found** by the checker of write order, which killed the leader every 2.5 s. In 3 of 13 runs, writes to the
 index waited for 11 to over 20 s.
@@ -7,9 +7,16 @@ index waited for 11 to over 20 s.
 that write to be submitted again, and was killed before that. In the traced run, the queue was closed and
 writes resumed once a leader had lasted. Nothing was lost or reordered.
 
-**Tried.** Nothing was built. A deadline from `queued_at` would close the long preparations of live nodes at
+**Fix.** A request id names its submitter's process. Each voter probes the submitters of queued writes once a
+second (`write/submitter_monitor.rs`). A new leader waits only 500 ms for a write if four probes in a row have
+failed, or another process has answered. In that time a retry that has joined the write can still claim it.
+
+**Cost.** One message a second from each voter to each node with a queued write. A leader that has just started
+needs 4 s of probes itself, so the stall remains if the submitter stays down and no leader's process lives that long.
+
+**Rejected.** A deadline from `queued_at` would close the long preparations of live nodes at
 each election, since heartbeats are not logged. A restarted node could cancel the writes of its previous
 process, which does not help while it stays down.
 
-**Test.** `write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing` in the simulator, as an expected
-failure.
+**Test.** `write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing` and
+`write_of_a_restarted_node_leaves_the_queue_while_leaders_keep_failing` in the simulator.

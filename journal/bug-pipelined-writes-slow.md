@@ -22,3 +22,7 @@ That covers the confirmation's round trip and the second fsync of each log appen
 **Second round.** The limit of 2 s made the arrival time of a long pipeline jump back behind its own
 predecessors: an independent model tester got 503 for 178 of 800 price changes. The limit now applies
 to the duration of one request, and the requests behind a longer one share its arrival time.
+
+**Third round.** An independent model tester of write histories got 503 for a price change behind a feed of over
+2 s, in 3 of 3 rounds. That shared time now decides only whether the client may have timed out during a pause.
+For its order, every pipelined request arrives when its predecessor ends.

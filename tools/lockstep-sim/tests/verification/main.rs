@@ -45,9 +45,8 @@ fn seed_reproduces_every_message() {
     assert_ne!(summaries[0].fingerprint, summaries[1].fingerprint);
 }
 
-/// A known issue. These runs have clock errors.
+/// These runs have clock errors.
 #[test]
-#[should_panic(expected = "passed the conflicting write")]
 fn queued_writes_keep_their_order_under_clock_errors() {
     for seed in [633, 1680, 1853, 2164, 4931, 6898, 8138, 9392, 9503, 9665] {
         run_seed(seed).unwrap();

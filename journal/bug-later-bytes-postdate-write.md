@@ -1,0 +1,16 @@
+# A pipelined request postdated the write before it
+
+**Found** by an independent model tester of write histories. A price change waited in a paused follower, a later
+one was acknowledged, and the first client pipelined a search. Its write then reverted the later price.
+
+**Cause.** The kernel keeps only the time of a connection's last data.
+
+**Fix.** A connection counts the bytes that it reads. If they exceed the request, and the process has just
+stalled, the write may have arrived at any time since the stall began. It is refused if it may revert another.
+
+**Rejected.** Treating every request of several TCP segments as uncertain would refuse clients that send head and
+body separately.
+
+**Test.** `pipelined_request_does_not_postdate_a_write_in_a_paused_node`.
+
+**Cost.** One atomic addition for each read. A stall below 125 ms can escape the detection.
