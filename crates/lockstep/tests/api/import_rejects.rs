@@ -107,3 +107,9 @@ async fn an_unpaired_quote_does_not_skip_the_valid_elements_of_an_array() -> Res
     shop.assert_file_refused("a.json", content, &flags, "quote that is not escaped").await?;
     shop.import("a.json", r#"[{"id":1,"text":"},{"}]"#, &flags).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_title_of_two_lines_is_named_as_the_cause() -> Result<()> {
+    let content = "# Exported: 2025-11-08\n# Source: Brenner\nid,name\nA1,Pad\n";
+    Shop::start().await?.assert_refused(content, "--index new", "title above the header").await
+}

@@ -162,7 +162,16 @@ impl Rows {
         let Some(first_row) = self.accepted.first() else { return Ok(()) };
         self.primary_key = match primary_key {
             Some(key) => key.to_owned(),
-            None => infer_primary_key(&first_row.document).context("pass --primary-key")?,
+            None => infer_primary_key(&first_row.document).with_context(|| {
+                match self.rejected.first() {
+                    // A title above the header hides the key's column.
+                    Some(row) => format!(
+                        "correct {}; or pass --primary-key",
+                        row.message.trim_end_matches('.')
+                    ),
+                    None => "pass --primary-key".to_owned(),
+                }
+            })?,
         };
         for mut row in std::mem::take(&mut self.accepted) {
             match read_row_id(self.source.format, &row.document, &self.primary_key) {
