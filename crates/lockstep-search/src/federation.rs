@@ -163,8 +163,14 @@ fn execute_federation<'a>(
         total_hits.saturating_sub(removed_count)
     };
 
+    // Several queries of one index can have more hits than its `maxTotalHits`, which caps the total.
+    let page_end = if federation.pagination.is_numbered() {
+        hit_range.end.min(total_hits)
+    } else {
+        hit_range.end
+    };
     output.extend_from_slice(br#"{"hits":["#);
-    let page = hits.iter().take(hit_range.end).skip(hit_range.start);
+    let page = hits.iter().take(page_end).skip(hit_range.start);
     SegmentView::prefetch_documents(page.clone().take(SegmentView::PREFETCH_BATCH_LENGTH).map(
         |FederatedHit { query_position, hit, .. }| {
             (&results[*query_position].index.segments()[hit.segment], hit.ordinal)

@@ -184,3 +184,17 @@ fn an_exact_total_of_groups_is_charged_by_the_matches() {
     let response = engine.run_multi_search(json!({"federation": {"page": 1}, "queries": queries}));
     assert_eq!(response.unwrap()["totalHits"], 250);
 }
+
+#[test]
+fn numbered_pages_end_at_the_total() {
+    let documents = (0..16).map(|id| json!({"id": id, "name": (["brake", "filter"][id % 2])}));
+    let engine =
+        TestEngine::with_index(json!({"pagination": {"maxTotalHits": 10}}), documents.collect());
+    let queries = ["brake", "filter"].map(|query| json!({"indexUid": "parts", "q": query}));
+    for (page, hit_count) in [(2, 4), (3, 2), (4, 0)] {
+        let body = json!({"federation": {"page": page, "hitsPerPage": 4}, "queries": queries});
+        let response = engine.run_multi_search(body).unwrap();
+        assert_eq!(response["totalHits"], 10);
+        assert_eq!(response["hits"].as_array().unwrap().len(), hit_count, "page {page}");
+    }
+}
