@@ -39,6 +39,11 @@ pub fn set_cache_budget(budget: &MemoryBudget) {
     PROCESS_POOL.set_budget(budget, compute_limit(budget.limit_bytes()));
 }
 
+/// Gradually empties the caches of the process, and blocks for up to 10 s.
+pub(crate) fn evict_all_entries() {
+    PROCESS_POOL.evict_all_entries();
+}
+
 /// Keys and values that threads can share.
 pub(crate) trait Shareable: Send + Sync + 'static {}
 
@@ -50,12 +55,18 @@ struct Entry<Value: ?Sized> {
     saved_nanos: f32,
     /// Concurrent hits may be counted once.
     request_count: AtomicU32,
+    generation: u32,
 }
 
 impl<Value: ?Sized> Entry<Value> {
     fn get_stats(&self) -> EntryStats {
-        let Self { byte_count, saved_nanos, .. } = *self;
-        EntryStats { byte_count, saved_nanos, request_count: self.request_count.load(Relaxed) }
+        let Self { byte_count, saved_nanos, generation, .. } = *self;
+        EntryStats {
+            byte_count,
+            saved_nanos,
+            request_count: self.request_count.load(Relaxed),
+            generation,
+        }
     }
 }
 
@@ -159,14 +170,25 @@ impl<Key: Hash + Eq + Shareable, Value: Shareable + ?Sized> SectionCache<Key, Va
             Some(stats) => {
                 EntryStats { byte_count, saved_nanos: stats.saved_nanos.max(saved_nanos), ..stats }
             }
-            None => EntryStats { byte_count, saved_nanos, request_count: self.count_miss(&key) },
+            None => EntryStats {
+                byte_count,
+                saved_nanos,
+                request_count: self.count_miss(&key),
+                generation: pool.get_generation(),
+            },
         };
         let is_admitted =
             (previous_stats.is_some() || pool.is_useful(stats)) && pool.reserve_bytes(byte_count);
         // The removed entry is freed after the lock is released.
         let removed = if is_admitted {
             let (saved_nanos, request_count) = (stats.saved_nanos, stats.request_count.into());
-            let entry = Entry { value: value.clone(), byte_count, saved_nanos, request_count };
+            let entry = Entry {
+                value: value.clone(),
+                byte_count,
+                saved_nanos,
+                request_count,
+                generation: stats.generation,
+            };
             entries.write().insert(key, entry)
         } else {
             previous_stats.and_then(|_| entries.write().remove(&key))

@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{OnceLock, Weak};
 use std::thread;
+use std::time::Duration;
 
 use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::Mutex;
@@ -38,12 +39,18 @@ const COUNTERS_PER_MISS: u64 = 4;
 const LEVEL_SHIFT: u32 = 20;
 const LEVEL_COUNT: usize = 1 << (31 - LEVEL_SHIFT);
 
+/// Evicting all entries takes about this many steps, and at most this long.
+const EVICTION_STEP_COUNT: f32 = 32.0;
+const MAX_EVICTION_NANOS: f32 = 10e9;
+
 #[derive(Clone, Copy)]
 pub(super) struct EntryStats {
     pub byte_count: u64,
     /// By one hit.
     pub saved_nanos: f32,
     pub request_count: u32,
+    /// That of the pool when the entry was added. An update keeps it.
+    pub generation: u32,
 }
 
 impl EntryStats {
@@ -82,6 +89,8 @@ pub(super) struct CachePool {
     /// Since the counts were last halved.
     recent_miss_count: AtomicU64,
     is_sweeping: AtomicBool,
+    /// Counts the calls of `evict_all_entries`.
+    generation: AtomicU32,
 }
 
 impl CachePool {
@@ -95,6 +104,7 @@ impl CachePool {
             miss_counts: OnceLock::new(),
             recent_miss_count: AtomicU64::new(0),
             is_sweeping: AtomicBool::new(false),
+            generation: AtomicU32::new(0),
         }
     }
 
@@ -174,6 +184,37 @@ impl CachePool {
         {
             let count = (self.get_used_bytes() / RESERVATION_BYTES) as usize;
             reservations.resize_with(count, || budget.force_reserve(RESERVATION_BYTES));
+        }
+    }
+
+    pub fn get_generation(&self) -> u32 {
+        self.generation.load(Relaxed)
+    }
+
+    /// Evicts the entries that exist at the call. After each step it sleeps for as long as searches
+    /// need to compute those entries again, so that they do not all miss at once.
+    pub fn evict_all_entries(&self) {
+        let generation = self.generation.fetch_add(1, Relaxed);
+        let (members, mut total_nanos) = (self.members.lock().clone(), ENTRY_COST_NANOS);
+        for member in members.iter().filter_map(Weak::upgrade) {
+            member.visit_entries(false, &mut |stats| total_nanos += stats.saved_nanos);
+        }
+        let step_nanos = total_nanos / EVICTION_STEP_COUNT;
+        let delay_nanos = total_nanos.min(MAX_EVICTION_NANOS) / EVICTION_STEP_COUNT;
+        let mut evicted_nanos = 0.0;
+        for member in members.iter().filter_map(Weak::upgrade) {
+            loop {
+                member.evict_entries(&mut |stats| {
+                    let is_due = stats.generation <= generation && evicted_nanos < step_nanos;
+                    evicted_nanos += if is_due { stats.saved_nanos } else { 0.0 };
+                    is_due
+                });
+                if evicted_nanos < step_nanos {
+                    break;
+                }
+                evicted_nanos = 0.0;
+                thread::sleep(Duration::from_nanos(delay_nanos as u64));
+            }
         }
     }
 

@@ -78,6 +78,14 @@ pub(super) fn map_packed_sections(publisher: &VersionPublisher) -> io::Result<()
     Ok(())
 }
 
+/// Discards what searches may have derived from wrong bytes. A device can return those once, so a
+/// file that is intact now may have been read wrongly before.
+pub(super) fn discard_unverified_caches(version: Arc<Version>) {
+    iterate_segments(&version).for_each(|(_, segment)| segment.columns().verify_string_tables());
+    drop(version);
+    crate::cache::evict_all_entries();
+}
+
 /// Lists the published segments whose column overlay has a corrupt file.
 pub(super) fn find_corrupt_overlays(version: &Version) -> Vec<(&String, &SegmentView)> {
     iterate_segments(version).filter(|(_, segment)| segment.overlay().is_corrupt()).collect()

@@ -205,7 +205,9 @@ impl Engine {
         }
         checkpointer.repair_checkpoint_file()?;
         *self.components.suspected_corruption.lock() = None;
-        Ok(version.position)
+        let position = version.position;
+        maintenance::discard_unverified_caches(version);
+        Ok(position)
     }
 
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {

@@ -359,3 +359,37 @@ fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
         assert!(can_read());
     }
 }
+
+#[test]
+fn a_scrub_discards_what_filters_derived_from_bytes_that_were_wrong_for_a_time() {
+    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
+    engine.apply_task(Task::update_settings(json!({"filterableAttributes": ["fits", "make"]})));
+    let documents = (0..4000).map(|id| {
+        let make = ["mazda", "volvo"][id % 2];
+        json!({"id": id, "make": make, "fits": [{"make": make, "year": id}]})
+    });
+    engine.apply_task(Task::replace_documents(Value::from_iter(documents)));
+    let count_matches = || {
+        ["make = mazda", "fits.{make = mazda AND year >= 0}"].map(|text| {
+            let filter = lockstep_index::filter::Filter::parse(text, ErrorCode::BadRequest);
+            let matches = filter.unwrap().unwrap().evaluate(&engine.get_index());
+            matches.iter().map(|documents| documents.cardinality()).sum::<u64>()
+        })
+    };
+    let replace_in_files = |old: &[u8], new: &[u8]| {
+        for path in list_paths(&engine, "index") {
+            let (Ok(file), Ok(bytes)) =
+                (fs::File::options().write(true).open(&path), fs::read(&path))
+            else {
+                continue;
+            };
+            let windows = (0..).zip(bytes.windows(old.len())).filter(|(_, window)| *window == old);
+            windows.for_each(|(offset, _)| file.write_all_at(new, offset).unwrap());
+        }
+    };
+    replace_in_files(b"mazda", b"mazdb");
+    (0..3).for_each(|_| assert_eq!(count_matches(), [0, 0]));
+    replace_in_files(b"mazdb", b"mazda");
+    engine.engine.verify_files().unwrap();
+    assert_eq!(count_matches(), [2000, 2000]);
+}

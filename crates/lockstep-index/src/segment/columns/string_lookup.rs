@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::RandomState;
 
-use super::Column;
 use super::column::RecordHandle;
 use super::string_table::{CODE_MASK, LazyStringTable, StringTable};
+use super::{Column, ColumnKind, Columns};
 
 /// No string has the code 0.
 const EMPTY_SLOT: u32 = 0;
@@ -15,10 +15,10 @@ const EMPTY_SLOT: u32 = 0;
 const INSERTIONS_PER_SEARCH: u32 = 64;
 
 impl StringTable {
-    fn new(column: &Column) -> Self {
+    fn new(column: &Column, hasher: RandomState) -> Self {
         let codes = column.get_string_codes();
         let slots = vec![EMPTY_SLOT; (codes.len() * 2).next_power_of_two()];
-        let (mut table, mut previous_text) = (Self { hasher: RandomState::default(), slots }, None);
+        let (mut table, mut previous_text) = (Self { hasher, slots }, None);
         for code in codes {
             let text = column.get_normalized_bytes(code);
             if previous_text.replace(text) != Some(text) {
@@ -28,6 +28,21 @@ impl StringTable {
             }
         }
         table
+    }
+}
+
+impl Columns {
+    /// Disables each string table that differs from one built from the current bytes.
+    pub(crate) fn verify_string_tables(&self) {
+        let columns = self.get_table();
+        for (path, record) in columns.decoded_records.into_iter().flatten() {
+            if let Some(table) = record.string_table.table.get()
+                && let Some(column) = columns.find_column(ColumnKind::Values, path)
+                && StringTable::new(&column, table.hasher.clone()).slots != table.slots
+            {
+                record.string_table.is_corrupt.store(true, Relaxed);
+            }
+        }
     }
 }
 
@@ -50,13 +65,16 @@ pub(crate) fn find_equal_strings(column: &Column, text: &str) -> Range<u32> {
 
 fn get_string_table<'a>(column: &Column<'a>) -> Option<&'a StringTable> {
     let RecordHandle::Borrowed(record) = column.record else { return None };
-    let LazyStringTable { search_count, table } = &record.string_table;
+    let LazyStringTable { search_count, table, is_corrupt } = &record.string_table;
+    if is_corrupt.load(Relaxed) {
+        return None;
+    }
     table.get().or_else(|| {
         let code_count = column.get_code_count();
         // Exactly one search builds the table, and the others do not wait for it.
         let is_due = code_count <= CODE_MASK
             && search_count.fetch_add(1, Relaxed) == code_count / INSERTIONS_PER_SEARCH;
-        is_due.then(|| table.get_or_init(|| StringTable::new(column)))
+        is_due.then(|| table.get_or_init(|| StringTable::new(column, RandomState::default())))
     })
 }
 

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use foldhash::fast::RandomState;
 
@@ -18,6 +18,8 @@ pub(super) const CODE_MASK: u32 = (1 << CODE_BITS) - 1;
 pub(super) struct LazyStringTable {
     pub search_count: AtomicU32,
     pub table: OnceLock<StringTable>,
+    /// The table does not match the dictionary, so lookups ignore it.
+    pub is_corrupt: AtomicBool,
 }
 
 /// Maps each normalized text to its first code, with linear probing.
