@@ -20,6 +20,15 @@ a number would look it up once for each shop or warehouse.
 **Test.** `text_cases::an_excluded_attribute_hides_no_number_beside_it`, and `nested_numbers`, which
 compares whole responses with those of an index without the excluded attributes.
 
-**Cost.** A nested number is stored twice, at least 4 more bytes each. The indexing time was not
-measured. An index of analyzer 2 has no paths, and behaves as before until its documents are loaded
-into a new one.
+**Cost.** A nested number is stored twice, at least 4 more bytes each. An index of analyzer 2 has no
+paths, and behaves as before until its documents are loaded into a new one. The table has 150,000
+documents with 8 prices each. It compares a release build before with a development build after, on a
+shared machine, so it overstates the cost.
+
+| Keys of the prices | Indexing, core-seconds | Search that excludes some of them |
+| --- | --- | --- |
+| 999 shops | 1.2-1.9 before, 2.1-2.2 after | 0.7 ms before, 2-3 ms after |
+| 1.2 million distinct words without digits | 2.3-2.6 before, 9.8-9.9 after | 0.7 ms before, 120 ms after |
+
+A first version checked the exclusions for every path, not only those with the number, and took 2.6 s in
+the last cell.

@@ -3,7 +3,7 @@
 **Found by.** A model tester of the guards and limits, as a lead that a model developer reproduced.
 
 **How it showed.** Peak memory of one node on 32 cores, with the default budget of 3 GiB and one tenant
-token. Each figure is one run.
+token. Each figure is one run, of a release build before and a development build after.
 
 | Requests at once | Before | After |
 | --- | --- | --- |

@@ -97,7 +97,6 @@ impl<'a> TextSearch<'a> {
         let nested_scalars = Rc::new(NestedScalarFilter::new(
             index,
             request.attributes_to_search_on,
-            !excluded.is_empty(),
             find_role,
             work,
         ));

@@ -112,10 +112,13 @@ impl<'a> ScalarMatch<'a> {
         ranges.flat_map(|range| terms.iterate_terms(range)).map(|(_, ordinals)| ordinals)
     }
 
-    /// Iterates over the paths of the attributes nested in the field, with repeats, whether or not
-    /// they have the word. An index of analyzer 2 stores none.
-    pub fn iterate_paths(&self) -> impl Iterator<Item = &'a str> + use<'a> {
-        self.iterate_sources().flat_map(|(terms, _)| terms.paths.keys()).map(String::as_str)
+    /// Iterates over the paths nested in the field that have or once had the word, with repeats.
+    /// There is at least one, unless the field stores no paths.
+    pub fn iterate_paths(&self) -> impl Iterator<Item = &'a str> {
+        let paths = self.iterate_sources().flat_map(|(terms, _)| &terms.paths);
+        paths
+            .filter(|(_, terms)| self.iterate_ordinal_lists(terms).next().is_some())
+            .map(|(path, _)| path.as_str())
     }
 
     /// Returns the documents that have the word at `path`, which is one of [`Self::iterate_paths`].

@@ -171,9 +171,7 @@ impl<'a> ScalarRules<'a> {
 
     /// The one field for all terms nested in the top-level `name`, which can have any number of keys.
     pub fn get_nested_field_name(&self, name: &str) -> Option<String> {
-        // A patch replaces a whole field, so `price.eu` and `price.us` must not share one.
-        let parent = if self.stores_paths { name } else { get_top_level_name(name) };
-        self.covers_nested_values(name).then(|| [parent, ANY_KEY_SUFFIX].concat())
+        self.covers_nested_values(name).then(|| [get_top_level_name(name), ANY_KEY_SUFFIX].concat())
     }
 
     /// Calls `visit` with the field name, the stored path and the term of each scalar term in a

@@ -40,7 +40,6 @@ pub(crate) struct NestedScalarFilter<'a> {
     index: &'a IndexView,
     /// The request's `attributesToSearchOn`.
     patterns: Option<&'a [String]>,
-    has_exclusions: bool,
     find_role: RoleFinder<'a>,
     /// The results of `find_role`, by path.
     roles: RefCell<HashMap<String, AttributeRole>>,
@@ -54,14 +53,12 @@ impl<'a> NestedScalarFilter<'a> {
     pub fn new(
         index: &'a IndexView,
         patterns: Option<&'a [String]>,
-        has_exclusions: bool,
         find_role: RoleFinder<'a>,
         work: &WorkContext,
     ) -> Self {
         Self {
             index,
             patterns,
-            has_exclusions,
             find_role,
             roles: RefCell::default(),
             work: work.clone(),
@@ -112,12 +109,15 @@ impl<'a> NestedScalarFilter<'a> {
             let role = self.get_role(path);
             role.is_searched && scope.contains(role)
         };
-        let is_restricted = self.patterns.is_some() || self.has_exclusions || scope != Scope::All;
-        let mut paths = Vec::from_iter(found.iterate_paths().take_while(|_| is_restricted));
+        let is_wholly_searched = |path: &&str| is_searched(path) && !self.is_partly_selected(path);
+        if scope == Scope::All && is_wholly_searched(&found.field_name) {
+            return None;
+        }
+        let mut paths = Vec::from_iter(found.iterate_paths());
         if paths.is_empty() {
             paths.push(found.field_name);
         }
-        if paths.iter().all(|path| is_searched(path) && !self.is_partly_selected(path)) {
+        if paths.iter().all(is_wholly_searched) {
             return None;
         }
         let mut documents = Bitmap::new();
