@@ -216,8 +216,10 @@ pub(super) async fn delete_by_filter(
     access: &Access,
 ) -> ApiResult {
     let FilterDeletion { filter: FilterJson(filter) } = request.read_parameters().await?;
-    check_deletion_filter(&filter, access)?;
     let filter_json = filter.to_string();
+    let permit = api.parse_budget.acquire_permit(&request.head, filter_json.len()).await;
+    check_deletion_filter(&filter, access)?;
+    drop(permit);
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),
         version: parse_version_parameter(request)?,
