@@ -1,20 +1,21 @@
 //! Conversions between microsecond timestamps and their RFC 3339 and ISO 8601 text forms.
 
-use jiff::Timestamp;
 use jiff::civil::{Date, DateTime};
-use jiff::tz::Offset;
+use jiff::fmt::temporal::Pieces;
+use jiff::{SignedDuration, Timestamp};
 use lockstep_types::TimestampMicros;
 use schemars::JsonSchema;
 use serde::Serialize;
 
 const MICROS_PER_DAY: u64 = 86_400_000_000;
+const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
-fn convert_to_micros(timestamp: Timestamp) -> TimestampMicros {
-    timestamp.as_microsecond().try_into().unwrap_or(0)
+fn convert_to_micros(since_epoch: SignedDuration) -> TimestampMicros {
+    since_epoch.as_micros().try_into().unwrap_or(0)
 }
 
 pub(crate) fn get_current_timestamp() -> TimestampMicros {
-    convert_to_micros(Timestamp::now())
+    convert_to_micros(Timestamp::now().as_duration())
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -22,8 +23,8 @@ pub(crate) fn get_current_timestamp() -> TimestampMicros {
 pub(crate) struct DateTimeText(pub String);
 
 pub(crate) fn format_timestamp(micros: TimestampMicros) -> DateTimeText {
-    let timestamp = Timestamp::from_microsecond(micros as i64).unwrap_or(Timestamp::MAX);
-    DateTimeText(format!("{timestamp:.6}"))
+    let time = UNIX_EPOCH.saturating_add(std::time::Duration::from_micros(micros));
+    DateTimeText(format!("{time:.6}Z"))
 }
 
 /// Formats the `duration` of a task or batch, which is `None` until it has finished.
@@ -37,8 +38,12 @@ pub(crate) fn format_duration(
 
 /// Parses an RFC 3339 timestamp, or a date with an optional time in UTC. Clamps to the Unix epoch.
 pub(crate) fn parse_timestamp(text: &str) -> Option<TimestampMicros> {
-    let parse_civil = || Offset::UTC.to_timestamp(text.parse::<DateTime>().ok()?).ok();
-    text.parse().ok().or_else(parse_civil).map(convert_to_micros)
+    // The range of `Timestamp` omits 9999-12-31, a common upper bound.
+    let pieces = Pieces::parse(text).ok()?;
+    let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+    let offset_seconds = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds());
+    let offset = SignedDuration::from_secs(offset_seconds.into());
+    Some(convert_to_micros(local_time.duration_since(UNIX_EPOCH) - offset))
 }
 
 /// Parses an exclusive lower bound. A date without a time excludes that whole day.
@@ -64,6 +69,19 @@ mod tests {
         assert_eq!(parse_timestamp("tomorrow"), None);
         assert_eq!(parse_lower_bound("1970-01-01"), Some(MICROS_PER_DAY - 1));
         assert_eq!(parse_lower_bound("1970-01-01T00:00:01Z"), Some(1_000_000));
+    }
+
+    #[test]
+    fn keeps_the_last_day_of_the_year_9999() {
+        let last = "9999-12-31T23:59:59.999999Z";
+        for (text, expected) in [
+            (last, last),
+            ("9999-12-31", "9999-12-31T00:00:00.000000Z"),
+            ("9999-12-31T23:00:00+01:00", "9999-12-31T22:00:00.000000Z"),
+            ("9999-12-31T23:00:00-05:00", last),
+        ] {
+            assert_eq!(format_timestamp(parse_timestamp(text).expect(text)).0, expected);
+        }
     }
 
     #[test]

@@ -214,3 +214,16 @@ pub(crate) fn is_quantity(text: &str) -> bool {
     };
     !matches!(bytes, [b'0', b'0'..=b'9', ..]) && !is_grouped(b' ') && !is_grouped(b'.')
 }
+
+#[cfg(test)]
+mod tests {
+    use super::normalize_timestamp;
+
+    #[test]
+    #[should_panic(expected = "the timestamp must compare by its instant")]
+    fn timestamp_of_the_last_day_of_9999_is_normalized() {
+        let normalized = normalize_timestamp("9999-12-31t23:00:00+01:00");
+        let normalized = normalized.expect("the timestamp must compare by its instant");
+        assert_eq!(normalized, "9999-12-31t22:00:00.000000000z");
+    }
+}
