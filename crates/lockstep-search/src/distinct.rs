@@ -46,11 +46,21 @@ pub(crate) fn rank_distinct<'a>(
     scope: &QueryScope<'a, '_>,
 ) -> Result<QueryResult<'a>, ApiError> {
     plan.work.charge_units(WorkScale::new(plan.index).get_distinct_units())?;
-    let (count, needs_total) =
+    let (mut count, needs_total) =
         (scope.hit_range.end, scope.needs_exact_total || scope.facets.is_some());
     let mut capacity = count.saturating_mul(ROUND_GROWTH);
     let mut result = plan.rank_documents(0..capacity, needs_total)?;
     let mut groups = Groups::new(plan.index, path, plan.work);
+    // With several values in a document, the number of hits depends on their order.
+    if scope.needs_exact_total
+        && count < result.total_hits
+        && groups.has_several_values(&result.matches)
+    {
+        count = result.total_hits;
+        capacity = count.saturating_mul(ROUND_GROWTH);
+        plan.work.charge_units(WorkScale::new(plan.index).get_ranking_units(count))?;
+        result = plan.rank_documents(0..capacity, true)?;
+    }
     let ranked = result.ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
     let mut is_exhausted = ranked.len() < capacity;
     let mut hits = groups.admit_hits(ranked, count)?;
@@ -109,6 +119,17 @@ impl<'a> Groups<'a> {
     fn new(index: &'a IndexView, path: &str, work: &WorkContext) -> Self {
         let fields = index.segments().iter().map(|segment| FieldView::new(segment, path)).collect();
         Self { index, fields, seen_values: HashSet::default(), work: work.clone() }
+    }
+
+    /// Whether a document of `matches` has more than one value.
+    fn has_several_values(&self, matches: &[MatchSet<'a>]) -> bool {
+        self.fields.iter().zip(matches).any(|(field, matches)| {
+            field.is_multi_valued()
+                && matches
+                    .get_documents()
+                    .iter()
+                    .any(|it| field.iterate_values(it).nth(1).is_some())
+        })
     }
 
     /// Returns `false` if the document shares a value with one that was admitted earlier.

@@ -52,3 +52,25 @@ fn a_facet_search_reports_a_shortened_query() {
         assert_eq!(engine.run_facet_search(body).unwrap()["degraded"], expected);
     }
 }
+
+#[test]
+fn the_total_of_distinct_arrays_is_the_same_on_every_page() {
+    let groups = (0..10).flat_map(|number| {
+        let [first, second] = ["a", "b"].map(|letter| format!("{letter}{number}"));
+        [(json!([first, second]), 9), (json!(first), 1), (json!(second), 2)]
+    });
+    let documents = groups
+        .zip(0..)
+        .map(|((group, price), id)| json!({"id": id, "group": group, "price": price}));
+    let settings = json!({"sortableAttributes": ["price"], "distinctAttribute": "group"});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    for (sort, expected) in [("price:asc", 20), ("price:desc", 10)] {
+        let count_hits = |page| {
+            let response =
+                engine.run_search(json!({"sort": [sort], "page": page, "hitsPerPage": 2})).unwrap();
+            assert_eq!(response["totalHits"], expected, "page {page} by {sort}");
+            response["hits"].as_array().unwrap().len()
+        };
+        assert_eq!((0..13).map(count_hits).sum::<usize>(), expected);
+    }
+}

@@ -112,7 +112,7 @@ impl<'a> FieldView<'a> {
         self.iterate_runs().next().is_some()
     }
 
-    pub(crate) fn is_multi_valued(&self) -> bool {
+    pub fn is_multi_valued(&self) -> bool {
         self.iterate_runs().any(|(_, column)| column.layout().forward.is_multi_valued())
     }
 
