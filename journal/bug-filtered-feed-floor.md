@@ -15,7 +15,7 @@ The model found four mistakes in the first implementation:
 - It took any write at a `PUT` feed's version as proof that the feed had named the document.
 - It confused two feeds with the same filter and version. A document now records the hashes of the last two filtered `PUT` feeds that named it.
 
-**Open.** Suppose that a filter at version 4 has deleted a document, and a feed or filter at version 2 arrives that deletes it too. In version order, a `PUT` at version 3 then creates a document with only its own fields, which the filter at version 4 may not match. The index leaves it deleted. The exact result needs the content of every deleted document. Failing each late filter that might have this effect would refuse the feeds of different suppliers that arrive out of order. The model accepts missing fields for exactly those ids, and `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed` is expected to fail.
+This fix left [a filter below a newer one](bug-filter-below-filter.md) open.
 
 **Tests.** `floors::a_filtered_feed_covers_late_writes_that_lack_its_attribute`, `floors::a_filter_covers_late_writes_after_its_attribute_stops_being_filterable`, and `tests/engine/version_order.rs`. All fail under the rules of cluster version 2.
 

@@ -18,6 +18,7 @@ use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
 use super::indexes::create_primary_key_conflict;
 use super::keyed_payload::{IdList, KeyedPayload};
+use super::late_selection::correct_floors;
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::{Filter, check_deletion_filter, parse_deletion_filter};
 use crate::payload::{CsvRules, DocumentPayload, RecordConverter, parse_json_payload};
@@ -224,6 +225,10 @@ impl DocumentChange {
             (Some(upload), true) if self.version.is_none() && upload.payload.has_empty_versions => {
                 Some(WriteVersion::LOWEST)
             }
+            // An update records which filters with its own version have arrived.
+            (Some(Upload { method: WriteMethod::Update, .. }), true) if self.filter.is_none() => {
+                oldest.map(WriteVersion::get_predecessor)
+            }
             _ => oldest,
         }
     }
@@ -231,8 +236,12 @@ impl DocumentChange {
     /// Returns the paths that the filter reads, if it also applies to the writes that arrive later.
     pub(super) fn list_filter_paths(&self, index: &IndexView) -> Option<Vec<String>> {
         let has_floor = self.version.is_some() || self.stores_task_time(index);
-        let json = self.filter.as_ref().filter(|_| index.metadata.versions.keeps_history())?;
-        has_floor.then(|| parse_deletion_filter(json).ok().map(|it| list_filter_paths(&it)))?
+        (has_floor && index.metadata.versions.keeps_history())
+            .then(|| self.parse_filter().map(|it| list_filter_paths(&it)))?
+    }
+
+    pub(super) fn parse_filter(&self) -> Option<Filter> {
+        parse_deletion_filter(self.filter.as_ref()?).ok()
     }
 
     /// Whether the stamps that the task writes to `index` contain its time.
@@ -328,7 +337,12 @@ impl DocumentChange {
                         _ => SelectionKind::UpdateFeed,
                     };
                     let task = (version, self.compute_feed_hash().unwrap_or(0));
-                    metadata.versions.record_selection(feed.filter.clone(), kind, task);
+                    metadata.versions.record_selection(
+                        feed.filter.clone(),
+                        kind,
+                        task,
+                        enqueued_at,
+                    );
                 } else {
                     metadata.versions.raise_feed_floor(
                         feed.filter.as_deref(),
@@ -341,7 +355,12 @@ impl DocumentChange {
             && metadata.versions.keeps_history()
         {
             let filter = Some(filter.to_string());
-            metadata.versions.record_selection(filter, SelectionKind::Deletion, (version, 0));
+            metadata.versions.record_selection(
+                filter,
+                SelectionKind::Deletion,
+                (version, 0),
+                enqueued_at,
+            );
         }
         if self.version_attribute.is_some() {
             let new_floors = (summary.floors.iter())
@@ -354,6 +373,7 @@ impl DocumentChange {
                 enqueued_at,
             )?;
         }
+        correct_floors((files, index), (self, summary), enqueued_at)?;
         Ok(summary.counts)
     }
 }

@@ -223,7 +223,9 @@ impl WriteRules<'_> {
             && !matches!(write.action, Action::Delete)
             && version < self.filter_floors.newest_version.max(dropped_version.unwrap_or_default());
         let has_filter = write.filter_paths.is_some() || write.feed_hash.is_some();
-        (version >= newest && !is_merged && !precedes_filter && !has_filter)
+        let is_tied = matches!(write.action, Action::Update(_))
+            && self.filter_floors.get_last_arrival(version).is_some();
+        (version >= newest && !is_merged && !precedes_filter && !has_filter && !is_tied)
             .then_some((write.action, version))
     }
 

@@ -14,7 +14,7 @@ use super::past_state::PastState;
 use crate::IndexView;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::storage::FileStore;
-use crate::versioning::{FeedFloor, WriteVersion};
+use crate::versioning::{ArrivalRange, FeedFloor, WriteVersion};
 
 /// Returns the distinct paths that `filter` reads, ascending.
 pub(super) fn list_filter_paths(filter: &Filter) -> Vec<String> {
@@ -77,6 +77,10 @@ pub(super) type PendingState = (usize, String);
 pub(super) struct FilterFloors {
     pub groups: Vec<FilterGroup>,
     pub newest_version: WriteVersion,
+    /// The known arrivals of the tasks in `groups`, by version and `feed_hash`.
+    arrivals: BTreeMap<(WriteVersion, u64), ArrivalRange>,
+    /// The last of `arrivals` at each version.
+    last_arrivals: BTreeMap<WriteVersion, u64>,
 }
 
 impl FilterFloors {
@@ -94,7 +98,58 @@ impl FilterFloors {
         let groups =
             Vec::from_iter(groups.into_iter().map(|(paths, group)| FilterGroup { paths, ..group }));
         let newest_version = groups.iter().map(|group| group.newest_version).max();
-        Self { groups, newest_version: newest_version.unwrap_or_default() }
+        let mut result =
+            Self { groups, newest_version: newest_version.unwrap_or_default(), ..Self::default() };
+        let floors = result.groups.iter().flat_map(|group| &group.floors);
+        for (task, range) in floors.flat_map(FeedFloor::iterate_arrivals) {
+            let Some(range) = range.filter(|_| Some(task.0) > version) else { continue };
+            let last_arrival = result.last_arrivals.entry(task.0).or_default();
+            *last_arrival = range.last.max(*last_arrival);
+            result.arrivals.insert(task, range);
+        }
+        result
+    }
+
+    /// Adds the filter of the task itself as the last group, which is newer than no write.
+    pub fn add_own_filter(&mut self, filter: Filter) {
+        self.groups.push(FilterGroup {
+            paths: list_filter_paths(&filter),
+            floors: vec![FeedFloor::default()],
+            filters: vec![filter],
+            ..FilterGroup::default()
+        });
+    }
+
+    /// Whether the filter of [`Self::add_own_filter`] may match `state`. The result is void if this
+    /// adds to `pending_states`.
+    pub fn may_match_own_filter(
+        &self,
+        state: &PastState,
+        pending_states: &mut Vec<PendingState>,
+    ) -> bool {
+        !self.list_new_matches(self.groups.len() - 1, (None, state), pending_states).is_empty()
+    }
+
+    /// Like [`FilterGroup::list_new_matches`], but adds the states that it lacks to `pending_states`.
+    pub fn list_new_matches(
+        &self,
+        group_index: usize,
+        (old, new): (Option<&PastState>, &PastState),
+        pending_states: &mut Vec<PendingState>,
+    ) -> Vec<usize> {
+        self.groups[group_index].list_new_matches(old, new).unwrap_or_else(|states| {
+            pending_states.extend(states.into_iter().map(|state| (group_index, state)));
+            Vec::new()
+        })
+    }
+
+    /// Returns the arrival number of the last task with a filter and `version`.
+    pub fn get_last_arrival(&self, version: WriteVersion) -> Option<u64> {
+        self.last_arrivals.get(&version).copied()
+    }
+
+    pub fn get_feed_arrivals(&self, feed: (WriteVersion, u64)) -> Option<ArrivalRange> {
+        self.arrivals.get(&feed).copied()
     }
 
     pub fn evaluate_states(

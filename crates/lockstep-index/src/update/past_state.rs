@@ -5,8 +5,13 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::editor::DocumentEditor;
-use crate::versioning::{DottedWrites, History, MatchedValue, PastValue, WriteVersion};
-use crate::{RawField, Settings, get_top_level_name, is_path_within, push_field, unescape_string};
+use crate::versioning::{
+    DottedWrites, History, MatchedValue, OmittedNames, PastValue, WriteVersion,
+};
+use crate::{
+    RawField, Settings, get_top_level_name, is_path_within, iterate_fields, push_field,
+    unescape_string,
+};
 
 /// Most states of [`PastState::OneOf`].
 const MAX_STATE_COUNT: usize = 64;
@@ -30,6 +35,28 @@ impl PastState {
         matches!(self, Self::Empty | Self::Json(_))
     }
 
+    /// Returns the states that some of the updates from this state to `next` can give.
+    pub fn compute_intermediate(&self, next: &Self) -> Self {
+        let (mut states, mut json) = (vec!["{}".to_owned()], ["{}"; 2]);
+        for (json, state) in json.iter_mut().zip([self, next]) {
+            match state {
+                Self::Empty => {}
+                Self::Json(state) => *json = state,
+                Self::Unknown | Self::OneOf(_) => return Self::Unknown,
+            }
+        }
+        let values =
+            json.map(|it| BTreeMap::from_iter(iterate_fields(it).map(|it| (it.key, it.value))));
+        for &key in values.iter().flat_map(BTreeMap::keys).unique() {
+            let candidates = values.iter().map(|values| values.get(key).copied()).dedup();
+            states = add_candidates(states, key, candidates.collect());
+            if states.len() > MAX_STATE_COUNT {
+                return Self::Unknown;
+            }
+        }
+        Self::OneOf(states)
+    }
+
     /// Returns the JSON of the states that the document may have had, unless any is possible.
     pub fn get_candidates(&self) -> Option<&[String]> {
         match self {
@@ -39,6 +66,15 @@ impl PastState {
             Self::OneOf(states) => Some(states),
         }
     }
+}
+
+/// Combines each of `states` with each value of `key`. `None` is an absent value.
+fn add_candidates(states: Vec<String>, key: &str, candidates: Vec<Option<&str>>) -> Vec<String> {
+    let add_value = |(mut json, value): (String, Option<&str>)| {
+        value.into_iter().for_each(|value| push_field(&mut json, RawField { key, value }));
+        json
+    };
+    states.into_iter().cartesian_product(candidates).map(add_value).collect()
 }
 
 /// Whether a write of the escaped `key` can change the value at `path`.
@@ -54,7 +90,7 @@ pub(super) fn has_recorded_values(settings: &Settings, key: &str) -> bool {
 
 /// Hashes the members of `object` that overlap `path`. Returns `None` if there is none.
 pub(super) fn hash_path_value(object: &str, path: &str) -> Option<u64> {
-    let fields = crate::iterate_fields(object).filter(|field| overlaps_path(field.key, path));
+    let fields = iterate_fields(object).filter(|field| overlaps_path(field.key, path));
     let hash_field = |RawField { key, value }| {
         let seed = twox_hash::XxHash3_64::oneshot(key.as_bytes());
         twox_hash::XxHash3_64::oneshot_with_seed(seed, value.as_bytes())
@@ -68,6 +104,7 @@ pub(super) struct Timeline<'a, 'b> {
     pub editor: &'b DocumentEditor<'a>,
     pub history: &'b History,
     pub dotted_writes: &'b DottedWriteMap<'a>,
+    pub omitted_names: &'b OmittedNames,
 }
 
 impl<'a> Timeline<'a, '_> {
@@ -100,6 +137,9 @@ impl<'a> Timeline<'a, '_> {
         if self.iterate_write_versions().all(|written| written > version) {
             return PastState::Empty;
         }
+        if paths.iter().any(|path| self.omitted_names.may_contain_path(path)) {
+            return PastState::Unknown;
+        }
         let (mut states, mut is_known) = (vec!["{}".to_owned()], true);
         for (key, current) in self.iterate_keys(paths) {
             if current <= version {
@@ -114,11 +154,7 @@ impl<'a> Timeline<'a, '_> {
                     && (1..=MAX_STATE_COUNT).contains(&(states.len() * candidates.len()))
             });
             let Some(candidates) = candidates else { return PastState::Unknown };
-            let add_value = |(mut json, value): (String, Option<&str>)| {
-                value.into_iter().for_each(|value| push_field(&mut json, RawField { key, value }));
-                json
-            };
-            states = states.into_iter().cartesian_product(candidates).map(add_value).collect();
+            states = add_candidates(states, key, candidates);
         }
         if is_known { PastState::Json(states.swap_remove(0)) } else { PastState::OneOf(states) }
     }

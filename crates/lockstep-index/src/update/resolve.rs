@@ -32,6 +32,11 @@ pub(super) enum ResolveError {
     Local(io::Error),
 }
 
+/// Selects among the errors of a selection, independently of the layout of the segments.
+fn select_error(left: Option<ApiError>, right: Option<ApiError>) -> Option<ApiError> {
+    left.into_iter().chain(right).min_by(|left, right| left.message.cmp(&right.message))
+}
+
 /// The filters that concern a change. They are valid for every index with the same version rules.
 pub(super) struct ChangeFilters {
     floors: FilterFloors,
@@ -41,8 +46,12 @@ pub(super) struct ChangeFilters {
 
 impl ChangeFilters {
     pub fn new(index: &IndexView, change: &DocumentChange) -> Self {
-        let floors = FilterFloors::new(index, change.get_oldest_version(index));
-        Self { floors, paths: change.list_filter_paths(index) }
+        let mut floors = FilterFloors::new(index, change.get_oldest_version(index));
+        let paths = change.list_filter_paths(index);
+        if let Some(filter) = paths.as_ref().and_then(|_| change.parse_filter()) {
+            floors.add_own_filter(filter);
+        }
+        Self { floors, paths }
     }
 }
 
@@ -103,28 +112,41 @@ impl<'a> Resolver<'a> {
         let chunks = missing.iter().enumerate().flat_map(|(segment_index, ordinals)| {
             ordinals.chunks(chunk_length).map(move |ordinals| (segment_index, ordinals))
         });
-        for chunk in map_in_parallel(chunks.collect(), |(index, ordinals)| {
-            self.resolve_chunk(|states| self.resolve_deletions(index, ordinals, states))
-        })? {
+        let mut error = None;
+        for (chunk, chunk_error) in map_in_parallel(chunks.collect(), |(index, ordinals)| {
+            self.repeat_until_evaluated(|states| self.resolve_deletions(index, ordinals, states))
+        })
+        .map_err(ResolveError::Local)?
+        {
             resolution.append(chunk);
+            error = select_error(error, chunk_error);
+        }
+        if let Some(error) = error {
+            return Err(ResolveError::Rejected(None, error));
         }
         resolution.summary.sort_floors();
         Ok(resolution)
     }
 
-    /// Repeats `resolve` until it lists no state that the filters of newer tasks have yet to read.
     fn resolve_chunk(
         &self,
         resolve: impl Fn(&mut Vec<PendingState>) -> Result<Resolution, ResolveError>,
     ) -> Result<Resolution, ResolveError> {
+        self.repeat_until_evaluated(resolve).map_err(ResolveError::Local)?
+    }
+
+    /// Repeats `resolve` until it lists no state that the filters of newer tasks have yet to read.
+    pub fn repeat_until_evaluated<T>(
+        &self,
+        resolve: impl Fn(&mut Vec<PendingState>) -> T,
+    ) -> io::Result<T> {
         loop {
             let mut pending_states = Vec::new();
             let result = resolve(&mut pending_states);
             if pending_states.is_empty() {
-                return result;
+                return Ok(result);
             }
-            (self.rules.filter_floors.evaluate_states(self.files, self.index, pending_states))
-                .map_err(ResolveError::Local)?;
+            self.rules.filter_floors.evaluate_states(self.files, self.index, pending_states)?;
         }
     }
 
@@ -144,6 +166,27 @@ impl<'a> Resolver<'a> {
         }
         segment.load_document(ordinal, json);
         self.rules.find_past_state(StoredDocument { json, stamp }, self.filter_paths?, version)
+    }
+
+    /// Whether the filter of the change may match what a newer filter has removed from a stored
+    /// document. The result is void if this adds to `pending_states`.
+    pub fn may_match_removed_fields(
+        &self,
+        address: DocumentAddress,
+        pending_states: &mut Vec<PendingState>,
+    ) -> bool {
+        let segment = &self.index.segments[address.segment_index];
+        let stamp = segment.get_versions(address.ordinal);
+        let rules = self.rules.versions.zip(self.change.get_fixed_version());
+        if !rules.is_some_and(|(rules, version)| rules.has_condition_above(stamp, version)) {
+            return false;
+        }
+        let (json, result) = (&mut String::new(), &mut WriteResult::default());
+        segment.load_document(address.ordinal, json);
+        let stored = Some(StoredDocument { json, stamp });
+        let decision = self.resolve_deletion(self.get_stored_id(json), stored, result);
+        pending_states.append(&mut result.pending_states);
+        decision != Ok(Decision::Skip)
     }
 
     fn resolve_rows(
@@ -251,7 +294,8 @@ impl<'a> Resolver<'a> {
         result: &mut WriteResult,
     ) -> Result<Decision, ResolveError> {
         let Some(upload) = self.change.get_upload() else {
-            return self.resolve_deletion(id, stored, result);
+            let decision = self.resolve_deletion(id, stored, result);
+            return decision.map_err(|error| ResolveError::Rejected(None, error));
         };
         let mut is_version_empty = self.is_version_empty(upload, document);
         let decision = match upload.payload.repeated_positions.get(&row) {
@@ -287,17 +331,15 @@ impl<'a> Resolver<'a> {
         decision.map_err(|error| ResolveError::Rejected(Some(row), error))
     }
 
-    fn resolve_deletion(
+    pub fn resolve_deletion(
         &self,
         id: &str,
         stored: Option<StoredDocument>,
         result: &mut WriteResult,
-    ) -> Result<Decision, ResolveError> {
+    ) -> Result<Decision, ApiError> {
         let (version, filter_paths) = (self.change.get_fixed_version(), self.filter_paths);
         let write = Write { action: Action::Delete, version, filter_paths, feed_hash: None };
-        self.rules
-            .resolve_write(id, stored, &[write], result)
-            .map_err(|error| ResolveError::Rejected(None, error))
+        self.rules.resolve_write(id, stored, &[write], result)
     }
 
     fn get_stored_id<'b>(&self, document: &'b str) -> &'b str {
@@ -310,7 +352,8 @@ impl<'a> Resolver<'a> {
         segment_index: usize,
         ordinals: &[u32],
         pending_states: &mut Vec<PendingState>,
-    ) -> Result<Resolution, ResolveError> {
+    ) -> (Resolution, Option<ApiError>) {
+        let mut error = None;
         let (mut resolution, result, json) =
             (Resolution::new(self.index), &mut WriteResult::default(), &mut String::new());
         for &ordinal in ordinals {
@@ -323,7 +366,10 @@ impl<'a> Resolver<'a> {
                 pending_states.append(&mut result.pending_states);
                 continue;
             }
-            let decision = decision?;
+            let Ok(decision) = decision else {
+                error = select_error(error, decision.err());
+                continue;
+            };
             let target = Target {
                 row: None,
                 id,
@@ -332,7 +378,7 @@ impl<'a> Resolver<'a> {
             };
             resolution.record_decision(self.index, target, decision, ("", result));
         }
-        Ok(resolution)
+        (resolution, error)
     }
 
     /// The highest floor of a filtered feed that is above some row, in an index without histories.
@@ -426,11 +472,13 @@ impl<'a> Resolver<'a> {
                 let (id, json) = self.read_row(row, converter);
                 self.resolve_row((row, id, json), stored, &mut result)
             }
-            None => self.resolve_deletion(
-                stored.map_or("", |stored| self.get_stored_id(stored.json)),
-                stored,
-                &mut result,
-            ),
+            None => self
+                .resolve_deletion(
+                    stored.map_or("", |stored| self.get_stored_id(stored.json)),
+                    stored,
+                    &mut result,
+                )
+                .map_err(|error| ResolveError::Rejected(None, error)),
         };
         assert!(matches!(decision, Ok(Decision::Rewrite)), "a resolution is repeatable");
         result

@@ -4,9 +4,13 @@
 //! state at their version, so a late write repeats the newer ones. If that needs a value that the
 //! history lacks, the task fails.
 
+mod below_floor;
+mod ties;
+
 use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode};
 
+use self::ties::TieOrder;
 use super::decision::{Action, Write, WriteResult, WriteRules, has_overlapping_keys};
 use super::editor::{DocumentEditor, FieldChange};
 use super::filter_floors::{FilterGroup, PendingState};
@@ -14,7 +18,8 @@ use super::past_state::{
     DottedWriteMap, PastState, Timeline, has_recorded_values, hash_path_value, overlaps_path,
 };
 use crate::versioning::{
-    DottedWrites, FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, WriteVersion,
+    DottedWrites, FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind,
+    Stamp, WriteVersion,
 };
 use crate::{
     RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
@@ -40,6 +45,9 @@ pub(super) struct VersionedDocument<'a> {
     history: History,
     dotted_writes: DottedWriteMap<'a>,
     visited_field_count: usize,
+    /// For a `RemovedDocument`, the names that it lacks and the version of its deletion.
+    omitted_names: OmittedNames,
+    removal_version: Option<WriteVersion>,
     /// Whether a write was older than a filter that the index no longer keeps.
     pub precedes_dropped_filter: bool,
 }
@@ -54,8 +62,9 @@ pub(super) fn create_order_error(cause: String) -> ApiError {
 
 impl<'a> VersionedDocument<'a> {
     pub fn new(rules: &'a WriteRules<'a>, id: &'a str, json: &'a str, stamp: &'a Stamp) -> Self {
-        let History { unknown_below, values, dotted_writes, condition, feeds, write_log } =
-            &stamp.history;
+        let History {
+            unknown_below, values, dotted_writes, condition, feeds, write_log, ties, ..
+        } = &stamp.history;
         let dotted_writes =
             dotted_writes.iter().map(|(key, object)| (&**key, object.map_text(String::as_str)));
         Self {
@@ -70,10 +79,14 @@ impl<'a> VersionedDocument<'a> {
                 condition: condition.clone(),
                 feeds: feeds.clone(),
                 write_log: write_log.clone(),
+                ties: ties.clone(),
+                overwritten_tie: stamp.history.overwritten_tie,
                 ..History::default()
             },
             dotted_writes: dotted_writes.collect(),
             visited_field_count: 0,
+            omitted_names: OmittedNames::default(),
+            removal_version: None,
             precedes_dropped_filter: false,
         }
     }
@@ -88,12 +101,20 @@ impl<'a> VersionedDocument<'a> {
     }
 
     pub fn get_timeline(&self) -> Timeline<'a, '_> {
-        let Self { rules, editor, history, dotted_writes, .. } = self;
-        Timeline { settings: &rules.schema.settings, editor, history, dotted_writes }
+        let Self { rules, editor, history, dotted_writes, omitted_names, .. } = self;
+        Timeline { settings: &rules.schema.settings, editor, history, dotted_writes, omitted_names }
     }
 
     fn create_error(&self, cause: impl std::fmt::Display) -> ApiError {
         create_order_error(format!("the write to document `{}` {cause}", self.id))
+    }
+
+    fn count_visited_fields(&mut self, field_count: usize) -> Result<(), ApiError> {
+        self.visited_field_count += field_count;
+        if self.visited_field_count > MAX_VISITED_FIELD_COUNT {
+            return Err(self.create_error("is one of too many late rows with that id"));
+        }
+        Ok(())
     }
 
     /// Applies `write`, and then the filters of newer tasks whose match it has changed.
@@ -103,7 +124,7 @@ impl<'a> VersionedDocument<'a> {
         result: &mut WriteResult,
     ) -> Result<(), ApiError> {
         let version = self.rules.select_version(write, self.newest);
-        if version < self.floor && !self.lower_floor(write, version)? {
+        if version < self.floor && !self.insert_below_floor(write, version, result)? {
             result.is_outdated = true;
             return Ok(());
         }
@@ -117,13 +138,11 @@ impl<'a> VersionedDocument<'a> {
             _ => &[],
         };
         if version < self.newest || !groups.is_empty() {
-            self.visited_field_count += self.editor.get_field_count();
-            if self.visited_field_count > MAX_VISITED_FIELD_COUNT {
-                return Err(self.create_error("is one of too many late rows with that id"));
-            }
+            self.count_visited_fields(self.editor.get_field_count())?;
         }
         let list_old_states = |group| self.list_affected_states(group, write.action, version);
         let old_states = Vec::from_iter(groups.iter().map(list_old_states));
+        self.record_arrival(write, version);
         let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
         if let Some(feed_hash) = write.feed_hash {
             self.history.record_feed(version, feed_hash);
@@ -142,10 +161,6 @@ impl<'a> VersionedDocument<'a> {
     /// set the floor, and the write changes the values that matched.
     fn lower_floor(&mut self, write: &Write, version: WriteVersion) -> Result<bool, ApiError> {
         let Some(condition) = self.history.condition.as_mut() else { return Ok(false) };
-        // Whether a late filter matched the removed fields is unknown, and they stay removed.
-        if write.filter_paths.is_some() {
-            return Ok(false);
-        }
         let hash_new_value = |path: &str| match write.action {
             Action::Delete => Some(0),
             Action::Replace(row) => Some(hash_path_value(row, path).unwrap_or(0)),
@@ -172,12 +187,13 @@ impl<'a> VersionedDocument<'a> {
             );
             return Err(self.create_error(cause));
         }
-        let old_floor = std::mem::replace(&mut self.floor, version);
-        for intervals in self.history.values.values_mut() {
-            intervals.retain(|it| it.last > old_floor || it.value != PastValue::Absent);
-        }
-        self.newest = self.editor.iterate_versions().fold(version, Ord::max);
+        self.move_floor_down(version);
         Ok(true)
+    }
+
+    fn move_floor_down(&mut self, version: WriteVersion) {
+        self.history.lower_floor(std::mem::replace(&mut self.floor, version), version);
+        self.newest = self.editor.iterate_versions().fold(version, Ord::max);
     }
 
     /// Applies a write that is not below the floor. Returns whether some field was applied, and
@@ -253,7 +269,12 @@ impl<'a> VersionedDocument<'a> {
         let removed = timeline.iterate_write_versions().filter(|written| *written <= version);
         let removed = removed.chain(self.history.may_omit_last_write(version).then_some(version));
         let previous = old.map_or(self.floor, |old| old.newest_removed);
-        Some(FloorCondition { values, newest_removed: removed.fold(previous, Ord::max) })
+        Some(FloorCondition {
+            values,
+            newest_removed: removed.fold(previous, Ord::max),
+            removed_document: self.encode_removed_document(paths),
+            possible_deletion: None,
+        })
     }
 
     /// Updates the history after `row` has replaced the fields that are not newer than `version`.
@@ -279,6 +300,7 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         history.truncate_values(version, is_newer);
+        history.ties.retain(|(tied, _)| *tied > version);
         self.dotted_writes.retain(|_, object| object.base > version);
         (self.floor, history.condition) = (version, condition);
     }
@@ -353,6 +375,8 @@ impl<'a> VersionedDocument<'a> {
                 self.find_first_match(group_index, states.as_ref()?, version, pending_states)
             };
             let matches = old_states.iter().enumerate().filter_map(find_match);
+            let matches =
+                matches.filter(|it| self.removal_version.is_none_or(|end| it.version < end));
             let Some(first) = matches.min_by_key(FilterMatch::get_sort_key) else { break };
             if !first.is_certain {
                 return Err(self.create_error(format_args!(
@@ -384,8 +408,8 @@ impl<'a> VersionedDocument<'a> {
         start: WriteVersion,
         pending_states: &mut Vec<PendingState>,
     ) -> Option<FilterMatch<'a>> {
-        let (group, timeline) =
-            (&self.rules.filter_floors.groups[group_index], self.get_timeline());
+        let filter_floors = self.rules.filter_floors;
+        let (group, timeline) = (&filter_floors.groups[group_index], self.get_timeline());
         let new_states = timeline.list_states(&group.paths, start);
         let firsts = old_states.iter().chain(&new_states).map(|(first, _)| *first);
         let firsts = Vec::from_iter(firsts.sorted().dedup());
@@ -397,21 +421,29 @@ impl<'a> VersionedDocument<'a> {
                 break;
             }
             let Some(new) = new.filter(|new| !new.is_known() || old != Some(new)) else { continue };
-            let floor_indexes = match group.list_new_matches(old, new) {
-                Ok(floor_indexes) => floor_indexes,
-                Err(states) => {
-                    pending_states.extend(states.into_iter().map(|state| (group_index, state)));
-                    continue;
-                }
-            };
+            let floor_indexes =
+                filter_floors.list_new_matches(group_index, (old, new), pending_states);
+            let next = firsts.get(position + 1);
             // A task with the version of the next state may have arrived before that write.
-            let is_in_range = |(version, _): &(WriteVersion, u64)| {
-                *version > start
-                    && *version >= first
-                    && firsts.get(position + 1).is_none_or(|next| version <= next)
+            let is_in_range = |((version, _), _): &((WriteVersion, u64), _)| {
+                *version > start && *version >= first && next.is_none_or(|next| version <= next)
             };
-            for floor in floor_indexes.iter().map(|&index| &group.floors[index]) {
-                if floor.dropped_version > start && floor.dropped_version >= first {
+            let mut candidates =
+                Vec::from_iter(floor_indexes.into_iter().map(|index| (index, None)));
+            for tied in self
+                .list_ties()
+                .into_iter()
+                .filter(|it| *it > first && next.is_none_or(|next| it <= next))
+            {
+                let state = self.compute_state_in_tie(&group.paths, new, tied);
+                let floor_indexes =
+                    filter_floors.list_new_matches(group_index, (old, &state), pending_states);
+                candidates.extend(floor_indexes.into_iter().map(|index| (index, Some(tied))));
+            }
+            for (floor, tied) in
+                candidates.into_iter().map(|(index, tied)| (&group.floors[index], tied))
+            {
+                if floor.dropped_version > start && floor.dropped_version >= tied.unwrap_or(first) {
                     matches.push(FilterMatch {
                         version: first,
                         is_certain: false,
@@ -419,7 +451,7 @@ impl<'a> VersionedDocument<'a> {
                         floor,
                     });
                 }
-                let create_match = |feed @ (version, feed_hash)| {
+                let create_match = |(feed @ (version, feed_hash), arrivals)| {
                     let is_tied = timeline.iterate_write_versions().contains(&version);
                     let may_be_named = match (floor.kind, feed_hash) {
                         // Cluster version 2 did not record the documents that a feed named.
@@ -431,10 +463,25 @@ impl<'a> VersionedDocument<'a> {
                         (SelectionKind::UpdateFeed, _) => self.history.may_omit_feed(feed),
                         _ => false,
                     };
-                    let is_certain = new.is_known() && !is_tied && !may_be_named;
+                    // A certain match is above `start`, so that `repeat_filters` terminates.
+                    let holds_before = first < version && start < version.get_predecessor();
+                    let extent = match tied {
+                        None => (holds_before, next != Some(&version)),
+                        Some(tied) if is_tied && tied == version => (false, false),
+                        Some(_) => return None,
+                    };
+                    let order = match is_tied {
+                        true => self.find_tie_order((version, arrivals), extent)?,
+                        false => TieOrder::AfterWrites,
+                    };
+                    let is_certain = new.is_known() && order != TieOrder::Unknown && !may_be_named;
+                    let version = match order {
+                        TieOrder::AfterWrites => version,
+                        _ => version.get_predecessor(),
+                    };
                     Some(FilterMatch { version, is_certain, group_index, floor })
                 };
-                matches.extend(floor.iterate_versions().filter(is_in_range).find_map(create_match));
+                matches.extend(floor.iterate_arrivals().filter(is_in_range).find_map(create_match));
             }
         }
         matches.into_iter().min_by_key(FilterMatch::get_sort_key)

@@ -12,8 +12,8 @@ use crate::segment::{Patch, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
 use crate::totals::TotalsDelta;
 use crate::versioning::{
-    FloorCondition, FloorEntry, History, IndexVersions, Stamp, TaskTime, VersionRules,
-    decode_floor, decode_floor_condition,
+    FloorCondition, FloorEntry, History, IndexVersions, RemovedDocument, Stamp, TaskTime,
+    VersionRules, decode_floor, decode_floor_condition,
 };
 use crate::{IndexView, Normalizer, extract_document_id, iterate_fields};
 
@@ -122,13 +122,25 @@ pub(super) fn restore_versions(
     {
         return Err(create_error("they need cluster version 3".into()).into());
     }
-    let is_canonical = |(key, value)| {
+    let is_normalized = |json: &str| {
+        Normalizer::default().normalize(json).is_ok_and(|normalized| *normalized == *json)
+    };
+    let is_canonical = |(key, value): (&str, &str)| {
         let json = format!(r#"{{"{key}":{value}}}"#);
-        Normalizer::default().normalize(&json).is_ok_and(|normalized| *normalized == json)
+        is_normalized(&json)
             && iterate_fields(&json).map(|field| (field.key, field.value)).eq([(key, value)])
     };
     if !payload.histories.values().flat_map(History::iterate_fields).all(is_canonical) {
         return Err(create_error("a history has a value that is not canonical JSON".into()).into());
+    }
+    let is_valid = |removed: &RemovedDocument| {
+        is_normalized(&removed.json) && removed.stamp.history.iterate_fields().all(is_canonical)
+    };
+    let conditions = payload.histories.values().filter_map(|history| history.condition.as_ref());
+    let mut removed =
+        conditions.chain(payload.conditions.values()).map(RemovedDocument::decode_nested);
+    if !removed.all(|documents| documents.is_some_and(|it| it.iter().all(is_valid))) {
+        return Err(create_error("a floor has a malformed `removed_document`".into()).into());
     }
     if let Some(versions) = payload.index {
         index.metadata.versions.import_index_versions(versions);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{WriteVersion, is_default};
+use super::{ArrivalRange, WriteVersion, is_default};
 
 /// Most versions that one filter keeps besides its newest.
 const MAX_OLDER_VERSION_COUNT: usize = 64;
@@ -36,6 +36,9 @@ pub(crate) struct FeedFloor {
     /// The newest version that was dropped from `older_versions`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub dropped_version: WriteVersion,
+    /// The arrivals of the tasks in the order of [`Self::iterate_versions`], where they are known.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub arrivals: Vec<Option<ArrivalRange>>,
 }
 
 /// Distinguishes the filtered feeds that have the same version.
@@ -57,11 +60,26 @@ impl FeedFloor {
         self.older_versions.iter().copied().chain([(self.version, self.feed_hash)])
     }
 
+    /// Like [`Self::iterate_versions`], with the arrivals of each task.
+    pub fn iterate_arrivals(
+        &self,
+    ) -> impl Iterator<Item = ((WriteVersion, u64), Option<ArrivalRange>)> {
+        self.iterate_versions().zip(self.arrivals.iter().copied().chain(std::iter::repeat(None)))
+    }
+
     /// Adds the versions of `old`, an earlier record of the same filter.
     pub(super) fn add_versions(&mut self, old: &Self) {
-        let mut versions = Vec::from_iter(old.iterate_versions().chain(self.iterate_versions()));
-        versions.sort_unstable();
-        versions.dedup();
+        let mut tasks = Vec::from_iter(old.iterate_arrivals().chain(self.iterate_arrivals()));
+        tasks.sort_unstable_by_key(|(task, _)| *task);
+        tasks.dedup_by(|(task, arrivals), (kept_task, kept)| {
+            if task == kept_task {
+                *kept = kept.zip(*arrivals).map(|(left, right)| left.compute_union(right));
+            }
+            task == kept_task
+        });
+        let (mut versions, mut arrivals): (Vec<_>, Vec<_>) = tasks.into_iter().unzip();
+        self.arrivals =
+            arrivals.split_off(arrivals.len().saturating_sub(MAX_OLDER_VERSION_COUNT + 1));
         (self.version, self.feed_hash) =
             versions.pop().expect("the list has the version of `self`");
         let dropped = versions.drain(..versions.len().saturating_sub(MAX_OLDER_VERSION_COUNT));

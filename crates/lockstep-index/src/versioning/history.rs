@@ -5,14 +5,17 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::WriteVersion;
 use super::intervals::{PastValue, ValueInterval, WriteLog, insert_write, merge_oldest_intervals};
+use super::{ArrivalRange, WriteVersion};
 
 /// Most stored intervals of a field.
 const MAX_INTERVAL_COUNT: usize = 3;
 
 /// Most entries of [`History::feeds`].
 const MAX_FEED_COUNT: usize = 9;
+
+/// Most entries of [`History::ties`].
+const MAX_TIE_COUNT: usize = 8;
 
 /// Most fields of one document that have intervals.
 const MAX_FIELD_COUNT: usize = 256;
@@ -55,6 +58,18 @@ pub(crate) struct FloorCondition {
     pub values: Vec<MatchedValue>,
     /// The newest write that the floor has removed or rejected.
     pub newest_removed: WriteVersion,
+    /// An encoded `RemovedDocument`, or empty if it is not kept.
+    pub removed_document: Box<[u8]>,
+    /// Another filter may have deleted the document between these versions, both inclusive.
+    /// `removed_document` is exact only below the first.
+    pub possible_deletion: Option<[WriteVersion; 2]>,
+}
+
+impl FloorCondition {
+    /// Whether the one matched value is all that a filter on `paths` reads.
+    pub fn determines_paths(&self, paths: &[String]) -> bool {
+        matches!((&self.values[..], paths), ([value], [path]) if value.path == *path)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +86,29 @@ pub(crate) struct History {
     pub feeds: Vec<(WriteVersion, u64)>,
     #[serde(default)]
     pub write_log: WriteLog,
+    /// The newest versions at which an update arrived after a filter with that version, ascending.
+    pub ties: Vec<(WriteVersion, ArrivalRange)>,
+    /// The newest version at which a filter may have read a value that an equal version replaced.
+    pub overwritten_tie: WriteVersion,
 }
 
 impl History {
+    pub fn record_tie(&mut self, version: WriteVersion, arrival: u64) {
+        let range = ArrivalRange::from_number(arrival);
+        match self.ties.binary_search_by_key(&version, |(version, _)| *version) {
+            Ok(position) => self.ties[position].1 = self.ties[position].1.compute_union(range),
+            Err(position) => self.ties.insert(position, (version, range)),
+        }
+        self.ties.drain(..self.ties.len().saturating_sub(MAX_TIE_COUNT));
+    }
+
+    /// Whether an entry with `version` may have been dropped from `ties` or `feeds`.
+    pub fn may_omit_arrival(&self, version: WriteVersion) -> bool {
+        self.ties.len() >= MAX_TIE_COUNT && version < self.ties[0].0
+            || self.feeds.len() >= MAX_FEED_COUNT
+                && (self.feeds[0].0..=self.feeds[1].0).contains(&version)
+    }
+
     pub fn record_feed(&mut self, version: WriteVersion, feed_hash: u64) {
         if let Err(position) = self.feeds.binary_search(&(version, feed_hash)) {
             self.feeds.insert(position, (version, feed_hash));
@@ -94,8 +129,9 @@ impl History {
     }
 
     /// Whether the last write of a past value at or below `version` may have an unknown version.
+    /// It ignores unknown values, which [`Self::lower_floor`] extends.
     pub fn may_omit_last_write(&self, version: WriteVersion) -> bool {
-        let intervals = self.values.values().flatten();
+        let intervals = self.values.values().flatten().filter(|it| it.value != PastValue::Unknown);
         intervals.filter(|it| (it.first..it.last).contains(&version)).any(|it| {
             let previous = self.find_previous_write(it, version);
             it.is_gap || self.write_log.may_omit_writes(previous, version.get_successor())
@@ -230,11 +266,27 @@ impl History {
         });
     }
 
+    /// Follows a floor that falls from `old_floor` to `floor`, with no known write between them.
+    pub fn lower_floor(&mut self, old_floor: WriteVersion, floor: WriteVersion) {
+        for intervals in self.values.values_mut() {
+            intervals.retain(|it| it.last > old_floor || it.value != PastValue::Absent);
+            if let Some(oldest) = intervals.first_mut()
+                && oldest.first <= old_floor
+                && oldest.last > old_floor
+                && oldest.value == PastValue::Unknown
+            {
+                oldest.first = floor;
+            }
+        }
+    }
+
     pub(super) fn map_versions(&mut self, map: impl Fn(WriteVersion) -> WriteVersion) {
         let update = |version: &mut WriteVersion| *version = map(*version);
         update(&mut self.unknown_below);
+        update(&mut self.overwritten_tie);
         self.feeds.iter_mut().for_each(|(version, _)| update(version));
         self.feeds.sort_unstable();
+        self.ties.iter_mut().for_each(|(version, _)| update(version));
         self.write_log.0.iter_mut().for_each(update);
         for interval in self.values.values_mut().flatten() {
             update(&mut interval.first);
@@ -247,6 +299,7 @@ impl History {
         }
         if let Some(condition) = &mut self.condition {
             update(&mut condition.newest_removed);
+            condition.possible_deletion.iter_mut().flatten().for_each(update);
             condition.values.iter_mut().for_each(|value| update(&mut value.since));
         }
     }

@@ -1,16 +1,20 @@
 //! The order of writes under `versionAttribute`: versions, the stamp that is stored beside each
 //! document, and the floors of absent ids. docs/documents.md states the rules.
 
+mod arrival;
 mod feed_floor;
 mod history;
 mod intervals;
+mod removed_document;
 mod stamp;
 mod state;
 mod value;
 
+pub(crate) use arrival::ArrivalRange;
 pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
 pub(crate) use history::{DottedWrites, FloorCondition, History, MatchedValue};
 pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue};
+pub(crate) use removed_document::{OmittedNames, RemovedDocument};
 pub(crate) use stamp::Stamp;
 pub(crate) use state::{
     FloorEntry, IndexVersions, TaskTime, VersionRules, VersionState, create_time_token,

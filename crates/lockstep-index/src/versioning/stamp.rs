@@ -41,8 +41,17 @@ impl Stamp {
         if history.unknown_below <= self.floor {
             history.unknown_below = WriteVersion::LOWEST;
         }
+        if history.overwritten_tie < self.floor
+            || history.overwritten_tie == self.floor && history.condition.is_none()
+        {
+            history.overwritten_tie = WriteVersion::LOWEST;
+        }
         if self.get_newest_version() == self.floor {
-            history = History { condition: history.condition, ..History::default() };
+            // A floor with a condition can fall below the writes that have its version.
+            let History { condition, mut feeds, mut ties, overwritten_tie, .. } = history;
+            feeds.retain(|(version, _)| condition.is_some() && *version == self.floor);
+            ties.retain(|(version, _)| condition.is_some() && *version == self.floor);
+            history = History { condition, feeds, ties, overwritten_tie, ..History::default() };
         }
         Self { history, ..self }
     }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{
-    FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, VersionKind, WriteVersion,
-    is_default, read_version,
+    ArrivalRange, FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, VersionKind,
+    WriteVersion, is_default, read_version,
 };
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
@@ -79,6 +79,9 @@ pub(crate) struct VersionState {
     /// While `versionAttribute` is not set, the one that this state belongs to.
     #[serde(default)]
     suspended_attribute: Option<String>,
+    /// No entry of the floor table above this version has a [`FloorCondition`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    newest_conditional_floor: WriteVersion,
 }
 
 impl VersionState {
@@ -110,6 +113,22 @@ impl VersionState {
 
     pub fn get_dropped_version(&self) -> WriteVersion {
         self.dropped_version
+    }
+
+    /// Lists the ids in `table` whose floors have a condition and are at least `version`, ascending.
+    pub fn list_conditional_floors<'a>(
+        &self,
+        table: &'a FloorTable,
+        version: WriteVersion,
+    ) -> Vec<&'a str> {
+        if self.newest_conditional_floor < version {
+            return Vec::new();
+        }
+        let is_listed = |value| {
+            postcard::take_from_bytes::<FloorEntry>(value)
+                .is_ok_and(|(entry, condition)| entry.version >= version && !condition.is_empty())
+        };
+        table.iterate_entries().filter(|(_, value)| is_listed(value)).map(|(id, _)| id).collect()
     }
 
     /// Follows a change of the fields that have columns. Those that gain one have no past values.
@@ -217,7 +236,7 @@ impl VersionState {
     pub fn has_same_rules(&self, other: &Self, version: Option<WriteVersion>) -> bool {
         let [left, right] = [self, other].map(|state| {
             let floors = state.iterate_feed_floors(version).map(|it| {
-                (&it.filter, it.kind, Vec::from_iter(it.iterate_versions()), it.dropped_version)
+                (&it.filter, it.kind, Vec::from_iter(it.iterate_arrivals()), it.dropped_version)
             });
             (
                 (state.generation, state.uses_times(), state.min_version, Vec::from_iter(floors)),
@@ -250,9 +269,20 @@ impl VersionState {
         filter: Option<String>,
         kind: SelectionKind,
         (version, feed_hash): (WriteVersion, u64),
+        enqueued_at: TimestampMicros,
     ) {
         let kind = if filter.is_some() { kind } else { SelectionKind::default() };
         let mut floor = FeedFloor { filter, version, kind, feed_hash, ..FeedFloor::default() };
+        // A later write without a version may take this time, and it records no arrival.
+        let is_ahead = self.uses_times() && version >= WriteVersion::from_timestamp(enqueued_at);
+        if floor.filter.is_some() {
+            let arrivals = self.feed_floors.iter().flat_map(|it| it.arrivals.iter().flatten());
+            let last_arrival = arrivals.map(|range| range.last).max().unwrap_or(0);
+            let last = last_arrival.saturating_add(1);
+            floor
+                .arrivals
+                .push(Some(ArrivalRange { first: if is_ahead { 0 } else { last }, last }));
+        }
         let is_same = |old: &FeedFloor| old.filter == floor.filter && old.kind == kind;
         match self.feed_floors.iter().position(is_same).map(|it| self.feed_floors.remove(it)) {
             Some(old) if floor.filter.is_none() => floor.version = version.max(old.version),
@@ -309,6 +339,7 @@ impl VersionState {
             let start = values.len();
             postcard::to_io(&entry, &mut values).expect("writing to a Vec cannot fail");
             if let Some(condition) = condition {
+                self.newest_conditional_floor = self.newest_conditional_floor.max(entry.version);
                 postcard::to_io(condition, &mut values).expect("writing to a Vec cannot fail");
             }
             entries.push((key, start..values.len()));
@@ -516,6 +547,15 @@ impl VersionRules<'_> {
         stamp.is_some_and(|stamp| (stamp.floor..stamp.get_newest_version()).contains(&version))
     }
 
+    /// Whether a filter above `version` has set the floor of the stamp in `bytes`.
+    pub fn has_condition_above(&self, bytes: &[u8], version: WriteVersion) -> bool {
+        self.split_stamp(bytes).is_some_and(|(stamp, rest)| {
+            self.resolve_versions(stamp).floor > version
+                && postcard::from_bytes::<(Option<u64>, History)>(rest)
+                    .is_ok_and(|(_, history)| history.condition.is_some())
+        })
+    }
+
     /// Returns a stamp of the current generation, and the encoding of its history.
     fn split_stamp<'b>(&self, bytes: &'b [u8]) -> Option<(Stamp, &'b [u8])> {
         let (generation, bytes) = postcard::take_from_bytes::<u64>(bytes).ok()?;
@@ -524,7 +564,7 @@ impl VersionRules<'_> {
     }
 
     /// Replaces time tokens, and raises every version to `min_version`.
-    fn resolve_versions(&self, stamp: Stamp) -> Stamp {
+    pub fn resolve_versions(&self, stamp: Stamp) -> Stamp {
         let find_time = |token| self.get_table_version(&format_token_key(token));
         let min_version = self.state.min_version;
         let mut stamp = stamp.map_versions(|it| it.resolve_token(find_time).max(min_version));

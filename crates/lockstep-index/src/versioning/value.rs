@@ -43,8 +43,15 @@ impl WriteVersion {
         self.value.is_none() && self.time_token == 0
     }
 
-    pub(super) fn get_successor(self) -> Self {
+    pub fn get_successor(self) -> Self {
         Self { step: self.step + 1, ..self }
+    }
+
+    /// For a version that a client sent, returns one between it and every lower version in use.
+    pub fn get_predecessor(self) -> Self {
+        let create_version =
+            |value: i128| Self { step: u64::MAX / 2, ..Self::from_value(value.saturating_sub(1)) };
+        self.value.map_or(self, create_version)
     }
 
     /// Replaces the token by the time that `find_time` returns for it.

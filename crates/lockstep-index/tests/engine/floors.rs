@@ -9,23 +9,23 @@ use serde_json::{Value, json};
 use crate::harness::{INDEX_UID, Task, TestEngine};
 use crate::versions::{DAY_MICROS, copy_index, create_engine, get_error_code, list_values};
 
-fn apply_tasks(engine: &TestEngine, tasks: impl IntoIterator<Item = Task>) {
+pub fn apply_tasks(engine: &TestEngine, tasks: impl IntoIterator<Item = Task>) {
     for outcome in engine.try_apply_batch(&Vec::from_iter(tasks)).unwrap().outcomes {
         assert_eq!(outcome.error, None);
     }
 }
 
-fn assert_rejected(engine: &TestEngine, task: Task) {
+pub fn assert_rejected(engine: &TestEngine, task: Task) {
     let documents = list_values(engine);
     assert_eq!(get_error_code(engine.apply_task(task)), Some(ErrorCode::InvalidDocumentVersion));
     assert_eq!(list_values(engine), documents);
 }
 
-fn create_row(id: u32, supplier: &str, version: u32) -> Value {
+pub fn create_row(id: u32, supplier: &str, version: u32) -> Value {
     json!({ "id": id, "supplier": supplier, "name": "rotor", "v": version })
 }
 
-fn replace_row(id: u32, supplier: &str, version: u32) -> Task {
+pub fn replace_row(id: u32, supplier: &str, version: u32) -> Task {
     Task::replace_documents(create_row(id, supplier, version))
 }
 
@@ -290,9 +290,8 @@ fn an_update_with_many_keys_in_both_cases_takes_linear_time() {
 }
 
 /// In version order the first filter deletes the part, and the update creates a document that the
-/// second filter does not match. The index keeps nothing of a deleted document to find that out.
+/// second filter does not match. The index does not keep `price`, so the late filter may fail.
 #[test]
-#[should_panic(expected = "the update stays deleted")]
 fn a_late_filter_restores_the_update_that_a_newer_filter_removed() {
     let (engine, update) = (create_engine(), json!({ "id": 1, "price": 9, "v": 3 }));
     apply_tasks(
@@ -310,9 +309,7 @@ fn a_late_filter_restores_the_update_that_a_newer_filter_removed() {
     );
 }
 
-/// Like the previous test, but the update arrives after both filters.
 #[test]
-#[should_panic(expected = "the update is skipped as outdated")]
 fn a_late_update_applies_between_two_filters_that_arrived_in_reverse_order() {
     let update = json!({ "id": 1, "price": 9, "v": 3 });
     let older_filter = Task::delete_by_filter("supplier EXISTS").with_version(2);
@@ -333,10 +330,7 @@ fn a_late_update_applies_between_two_filters_that_arrived_in_reverse_order() {
     );
 }
 
-/// The filter matches before and after the update of its version, so `docs/documents.md` allows no
-/// refusal. The index does not keep which of the two arrived first, and so whether `price` remains.
 #[test]
-#[should_panic(expected = "the late write is refused")]
 fn a_late_write_applies_below_a_tie_that_does_not_decide_the_match() {
     let engine = create_engine();
     apply_tasks(
@@ -351,10 +345,7 @@ fn a_late_write_applies_below_a_tie_that_does_not_decide_the_match() {
     assert_eq!((error_code, list_values(&engine)), (None, json!([])));
 }
 
-/// No write lies between the late `POST` and the filter, so `docs/documents.md` allows no refusal.
-/// The index does not know when `price` was written before it became filterable.
 #[test]
-#[should_panic(expected = "the late write is refused")]
 fn a_late_replacement_applies_below_a_filter_after_another_field_became_filterable() {
     let move_part = |attributes: Value| {
         let engine = create_engine();

@@ -8,6 +8,7 @@ mod harness;
 mod ingestion;
 mod integrity;
 mod large_documents;
+mod late_deletions;
 mod model;
 mod operations;
 mod recovery;

@@ -1,5 +1,5 @@
 //! The table "Writes that are too late" of `docs/documents.md`, as conditions on a `WriteLog`.
-//! The generator does not reach the limits of its rows 5 and 7.
+//! The generator does not reach the limits of its rows 5 and 7, or the omitted values of row 8.
 
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 use serde_json::Value;
@@ -20,6 +20,8 @@ pub enum Refusal {
     NewerFilter(String),
     /// The write changes the value by which a newer filter has deleted this id.
     DeletedValue(String),
+    /// The task deletes this id before an update that a newer filter has removed.
+    RemovedUpdate(String),
 }
 
 impl Refusal {
@@ -34,6 +36,9 @@ impl Refusal {
             (id, cause) if cause.starts_with("changes") => Some(Self::DeletedValue(id.to_owned())),
             (id, cause) if cause.starts_with("is older than a full feed") => {
                 Some(Self::NewerFilter(id.to_owned()))
+            }
+            (id, cause) if cause.starts_with("may delete it before") => {
+                Some(Self::RemovedUpdate(id.to_owned()))
             }
             _ => None,
         }
@@ -109,34 +114,49 @@ impl WriteLog {
         start < end && (start..=end).contains(&version) && self.list_rows(id).iter().any(is_matched)
     }
 
-    /// Returns whether `filter` matches `id` below `version`, and the rows of `id` at `version`.
-    fn find_tie(&self, id: &str, version: Version, filter: &str) -> (bool, Vec<&Effect>) {
-        let writes = self.list_writes(id);
-        let matches_before =
-            writes.iter().rfind(|(rank, _)| rank.0 < version).is_some_and(|(rank, _)| {
-                self.replay_writes_until(id, rank.0).matches_filter(Some(filter))
-            });
-        let rows = writes
-            .into_iter()
-            .filter(|(rank, effect)| rank.0 == version && matches!(effect, Effect::Row(..)));
-        (matches_before, rows.map(|(_, effect)| effect).collect())
-    }
-
-    /// Row 4: whether `filter` at `version` matches `id` in only one order of it and a row of that
-    /// version.
+    /// Row 4: whether `filter` at `version` may match `id`, and arrived between two of its rows with
+    /// that version or ahead of the clock.
     fn depends_on_tie(&self, id: &str, version: Version, filter: &str) -> bool {
-        let (matches_before, rows) = self.find_tie(id, version, filter);
-        rows.into_iter().any(|effect| {
-            changes_price(effect)
-                && matches!(effect, Effect::Row(_, row) if matches_filter(row, Some(filter)) != matches_before)
-        })
+        let previous = self.list_writes(id).into_iter().rfind(|(rank, _)| rank.0 < version);
+        let mut versions = previous.map(|(rank, _)| rank.0).into_iter().chain([version]);
+        let mut rows = self.list_rows(id);
+        rows.retain(|(rank, _)| rank.0 == version);
+        let Some(((first, _), (last, _))) = rows.first().zip(rows.last()) else { return false };
+        let ranks = Vec::from_iter(self.filters.iter().filter_map(|(rank, effect)| {
+            let is_same = matches!(effect, Effect::Filter { filter: Some(it), .. } if it == filter);
+            (is_same && rank.0 == version).then_some(rank)
+        }));
+        let is_between = first < last
+            && ranks.iter().any(|rank| *rank < last)
+            && ranks.iter().any(|rank| *rank > first);
+        (is_between || ranks.iter().any(|rank| self.future_filters.contains(rank)))
+            && (rows.iter().any(|(_, row)| matches_filter(row, Some(filter)))
+                || versions.any(|it| self.replay_writes_until(id, it).matches_filter(Some(filter))))
     }
 
-    /// Not in the table: `filter` at `version` matches `id` in both orders of it and a row of that
-    /// version. See `floors::a_late_write_applies_below_a_tie_that_does_not_decide_the_match`.
-    fn matches_despite_tie(&self, id: &str, version: Version, filter: &str) -> bool {
-        let (matches_before, rows) = self.find_tie(id, version, filter);
-        matches_before && !rows.is_empty() && !self.depends_on_tie(id, version, filter)
+    /// Row 8: records a refusal if the last task, at `version`, restores a write of `id` that a
+    /// filter has removed in `old`, or may do so by rows 1 and 2.
+    pub fn allow_restoration_refusal(
+        &mut self,
+        id: &str,
+        (version, filter): (Version, Option<&str>),
+        old: &Replay,
+    ) {
+        let Some(floor) = old.floor.filter(|_| !self.precedes_floor(id, version)) else { return };
+        let may_delete = self.replay_writes(id).floor < Some(floor)
+            || filter.is_some_and(|filter| self.is_filter_undetermined(id, version, filter));
+        if may_delete && self.list_rows(id).iter().any(|(it, _)| version < it.0 && *it < floor) {
+            let create_refusal =
+                if filter.is_some() { Refusal::RemovedUpdate } else { Refusal::DeletedValue };
+            self.allowed_refusals.insert(create_refusal(id.to_owned()));
+        }
+    }
+
+    fn is_filter_undetermined(&self, id: &str, version: Version, filter: &str) -> bool {
+        self.matches_dropped_value(id, version, filter)
+            || self.writes[id].iter().any(|(rank, effect)| {
+                changes_price(effect) && self.matches_dropped_write(id, rank.0, version, filter)
+            })
     }
 
     /// Row 6: whether more than eight filtered `PUT` feeds above `version` have named `id`, and one
@@ -163,8 +183,7 @@ impl WriteLog {
                 && (self.matches_dropped_value(id, *end, filter)
                     || changes_price(effect)
                         && self.matches_dropped_write(id, version, *end, filter)
-                    || self.depends_on_tie(id, *end, filter)
-                    || changes_price(effect) && self.matches_despite_tie(id, *end, filter))
+                    || self.depends_on_tie(id, *end, filter))
         };
         !self.precedes_floor(id, version)
             && (self.filters.iter().any(is_undetermined) || self.precedes_dropped_feed(id, version))
@@ -179,12 +198,7 @@ impl WriteLog {
         filter: Option<&str>,
         old: &Replay,
     ) {
-        let is_undetermined = filter.is_some_and(|filter| {
-            self.matches_dropped_value(id, version, filter)
-                || self.writes[id].iter().any(|(rank, effect)| {
-                    changes_price(effect) && self.matches_dropped_write(id, rank.0, version, filter)
-                })
-        });
+        let is_undetermined = filter.is_some_and(|it| self.is_filter_undetermined(id, version, it));
         if is_undetermined && old.floor.is_none_or(|floor| floor.0 <= version) {
             self.allowed_refusals.insert(Refusal::OwnFilter);
         }
@@ -197,16 +211,6 @@ impl WriteLog {
         {
             self.allowed_refusals.insert(Refusal::NewerFilter(id.to_owned()));
         }
-    }
-
-    /// Not in the table: a row of `id` above `version` set a field that became filterable later. See
-    /// `floors::a_late_replacement_applies_below_a_filter_after_another_field_became_filterable`.
-    fn precedes_unrecorded_write(&self, id: &str, version: Version) -> bool {
-        self.list_rows(id).iter().any(|(rank, row)| {
-            rank.0 > version
-                && rank.1 <= self.last_column_start
-                && ["price", "tags", "size", "size.width"].iter().any(|key| row.get(key).is_some())
-        })
     }
 
     /// Row 3: whether a write may fail because it changes the price by which a newer filter has deleted `id`.
@@ -222,7 +226,7 @@ impl WriteLog {
                 && match effect {
                     Effect::Row(_, row) if matches_filter(row, Some(filter)) => false,
                     Effect::Row(WriteMethod::Update, row) => row.get("price").is_some(),
-                    _ => precedes_write || self.precedes_unrecorded_write(id, *end),
+                    _ => precedes_write,
                 }
         })
     }

@@ -129,9 +129,14 @@ impl ModelIndex {
         let old_replays = Vec::from_iter(ids.iter().map(|id| self.log.replay_writes(id)));
         if let Some(version) = version.or(method.and(self.get_implicit_time(time))) {
             let rank = self.log.append_write(None, version, effect.clone());
+            if self.get_implicit_time(time).is_some_and(|now| version >= now) {
+                self.log.future_filters.insert(rank);
+            }
             for (id, old) in ids.iter().zip(old_replays) {
                 if is_versioned {
-                    self.log.keep_deletion(id, &old);
+                    if !named_ids.contains(id) {
+                        self.log.allow_restoration_refusal(id, (version, filter.as_deref()), &old);
+                    }
                     if !named_ids.contains(id) && self.find_position(id).is_some() {
                         self.log.allow_filter_refusals(id, version, filter.as_deref(), &old);
                     }
@@ -242,11 +247,6 @@ impl ModelIndex {
     }
 
     fn update_settings(&mut self, patch: &Value) {
-        let mut attributes = patch["filterableAttributes"].as_array().into_iter().flatten();
-        if attributes.any(|name| !self.has_setting("filterableAttributes", name.as_str().unwrap()))
-        {
-            self.log.last_column_start = self.log.arrival_count;
-        }
         for (name, value) in patch.as_object().unwrap() {
             self.settings[name] = value.clone();
         }

@@ -1,10 +1,10 @@
 //! Seeded model test of `versionAttribute`: every delivery order of versioned writes, with repeats,
 //! gives the documents that an index without the setting has after the same writes in version order.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
-use lockstep_types::{ErrorCode, IndexOperation, WriteMethod};
+use lockstep_types::{ErrorCode, IndexOperation};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -121,69 +121,28 @@ fn generate_supplier_write(
     }
 }
 
-/// The result of some writes in version order.
-#[derive(Default)]
-struct Expectation {
-    catalog: Catalog,
-    /// The ids that a feed or filter deletes and a `PUT` creates again before another filter. See
-    /// `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed`.
-    recreated_ids: HashSet<String>,
-}
-
-impl Expectation {
-    fn compute<'a>(reference: &TestEngine, tasks: impl Iterator<Item = &'a Task>) -> Self {
-        reset_index(reference, None);
-        let (mut result, mut deleted_ids) = (Self::default(), HashSet::<String>::new());
-        for task in tasks {
-            assert_eq!(reference.apply_task(task.clone()).error, None);
-            let old = std::mem::replace(&mut result.catalog, read_catalog(reference));
-            if has_filter(task) {
-                result
-                    .recreated_ids
-                    .extend(deleted_ids.iter().filter(|id| old.contains_key(*id)).cloned());
-            }
-            if !matches!(task.operation, IndexOperation::DeleteDocumentsById { .. }) {
-                deleted_ids.extend(old.into_keys().filter(|id| !result.catalog.contains_key(id)));
-            }
-            if let IndexOperation::WriteDocuments { method: WriteMethod::Replace, .. } =
-                task.operation
-            {
-                for row in task.payload.parse::<Value>().unwrap().as_array().unwrap() {
-                    deleted_ids.remove(&row["id"].to_string());
-                    result.recreated_ids.remove(&row["id"].to_string());
-                }
-            }
-        }
-        result
+/// Returns the result of `tasks` in an index without `versionAttribute`.
+fn compute_catalog<'a>(reference: &TestEngine, tasks: impl Iterator<Item = &'a Task>) -> Catalog {
+    reset_index(reference, None);
+    for task in tasks {
+        assert_eq!(reference.apply_task(task.clone()).error, None);
     }
-
-    /// A document of `recreated_ids` may lack fields. Every other one must be equal.
-    fn accepts_catalog(&self, actual: &Catalog) -> bool {
-        actual.keys().chain(self.catalog.keys()).all(|id| {
-            match (actual.get(id), self.catalog.get(id)) {
-                (actual, Some(expected)) if self.recreated_ids.contains(id) => {
-                    let mut fields = actual.into_iter().flat_map(|it| it.as_object().unwrap());
-                    fields.all(|(key, value)| key.starts_with("size") || expected[key] == *value)
-                }
-                (actual, expected) => actual == expected,
-            }
-        })
-    }
+    read_catalog(reference)
 }
 
 /// Versioned writes, and the results of those sequences of them that were needed so far.
 struct Scenario<'a> {
     writes: Vec<(usize, Task)>,
     reference: &'a TestEngine,
-    expectations: HashMap<Vec<usize>, Expectation>,
+    expectations: HashMap<Vec<usize>, Catalog>,
 }
 
 impl Scenario<'_> {
     /// Applies the writes at the indexes `delivered` in version order. Arrival order breaks ties.
-    fn compute_expectation(&mut self, delivered: &[usize]) -> &Expectation {
+    fn compute_expectation(&mut self, delivered: &[usize]) -> &Catalog {
         let order = delivered.iter().copied().sorted_by_key(|&index| self.writes[index].0);
         self.expectations.entry(order.dedup().collect()).or_insert_with_key(|order| {
-            Expectation::compute(self.reference, order.iter().map(|&index| &self.writes[index].1))
+            compute_catalog(self.reference, order.iter().map(|&index| &self.writes[index].1))
         })
     }
 
@@ -207,10 +166,10 @@ impl Scenario<'_> {
             }
             let (actual, expected) = (read_catalog(engine), self.compute_expectation(&delivered));
             assert!(
-                expected.accepts_catalog(&actual),
+                actual == *expected,
                 "actual   {}\nexpected {}\n{}",
                 json!(actual),
-                json!(expected.catalog),
+                json!(expected),
                 self.format_writes(&delivered)
             );
         }
@@ -227,6 +186,24 @@ impl Scenario<'_> {
                     && matches!(task.operation, IndexOperation::WriteDocuments { .. })
                     && task.payload.contains(deletion.payload.trim_matches(['[', ']']))
                     && !task.payload.contains("supplier")
+            })
+    }
+
+    /// Whether the feed or filter at `index` keeps one of `delivered` from deleting a document that
+    /// it does not name. That restores an update whose content the index no longer has.
+    fn restores_update(&mut self, index: usize, delivered: &[usize]) -> bool {
+        let (version, task) = self.writes[index].clone();
+        let filters = delivered.iter().map(|&other| &self.writes[other]);
+        let filters = filters.filter(|(other, task)| *other > version && has_filter(task));
+        let versions = Vec::from_iter(filters.map(|(version, _)| *version));
+        has_filter(&task)
+            && versions.into_iter().any(|end| {
+                let mut order = delivered.to_vec();
+                order.retain(|&other| self.writes[other].0 <= end);
+                let old = self.compute_expectation(&order).clone();
+                order.push(index);
+                let mut ids = self.compute_expectation(&order).keys();
+                ids.any(|id| !old.contains_key(id) && !task.payload.contains(id))
             })
     }
 
@@ -310,24 +287,30 @@ fn of_equal_versions_the_later_arrival_wins() {
     run_seeds(|random| (0..4).map(|_| random.random_range(0..3)).collect(), list_all_orders);
 }
 
+fn list_delayed_orders(random: &mut StdRng, count: usize) -> Vec<Vec<usize>> {
+    let create_order = |max_delay| {
+        let mut order = Vec::from_iter(0..count);
+        order.sort_by_cached_key(|index| index + random.random_range(0..max_delay));
+        order
+    };
+    [2, 3, 4, 6, 10, 100].map(create_order).into()
+}
+
 #[test]
 fn delayed_writes_of_a_long_sequence_give_the_result_of_version_order() {
-    let list_orders = |random: &mut StdRng, count: usize| {
-        let mut create_order = |max_delay| {
-            let mut order = Vec::from_iter(0..count);
-            order.sort_by_cached_key(|index| index + random.random_range(0..max_delay));
-            order
-        };
-        [2, 3, 4, 6, 10, 100].map(&mut create_order).into()
-    };
-    run_seeds(|_| (0..10).collect(), list_orders);
+    run_seeds(|_| (0..10).collect(), list_delayed_orders);
+}
+
+#[test]
+fn delayed_writes_with_equal_versions_give_the_result_of_version_order() {
+    run_seeds(|_| (0..9).map(|index| (index + 1) / 3).collect(), list_delayed_orders);
 }
 
 /// Delivers `write_count` writes of suppliers, each after at most `max_delay` newer ones and some
 /// twice. Calls `check_failure` with the order up to each failed task.
 fn run_supplier_seeds(
     (write_count, max_delay): (usize, usize),
-    check_failure: impl Fn(&Scenario, &[usize]),
+    check_failure: impl Fn(&mut Scenario, &[usize]),
 ) {
     let (engine, reference) = (TestEngine::new(), &TestEngine::new());
     for seed in 0..read_seed_count() {
@@ -339,7 +322,7 @@ fn run_supplier_seeds(
         order.sort_by_cached_key(|index| index + random.random_range(0..=max_delay));
         let mut scenario = Scenario { writes, reference, expectations: HashMap::new() };
         for step in scenario.check_delivery(&engine, &order) {
-            check_failure(&scenario, &order[..=step]);
+            check_failure(&mut scenario, &order[..=step]);
         }
     }
 }
@@ -348,7 +331,12 @@ fn run_supplier_seeds(
 fn no_late_task_fails_while_no_document_changes_its_supplier() {
     run_supplier_seeds((24, 8), |scenario, order| {
         let (&index, delivered) = order.split_last().unwrap();
-        assert!(scenario.removes_supplier(index, delivered), "{}", scenario.format_writes(order));
+        assert!(
+            scenario.removes_supplier(index, delivered)
+                || scenario.restores_update(index, delivered),
+            "{}",
+            scenario.format_writes(order)
+        );
     });
 }
 

@@ -98,10 +98,10 @@ pub struct WriteLog {
     pub arrival_count: usize,
     /// `arrival_count` when `price` became filterable, if it is.
     pub history_start: Option<usize>,
-    /// `arrival_count` when an attribute last became filterable.
-    pub last_column_start: usize,
     pub writes: BTreeMap<String, Vec<(Rank, Effect)>>,
     pub filters: Vec<(Rank, Effect)>,
+    /// The filters whose time is not before their `enqueuedAt`.
+    pub future_filters: BTreeSet<Rank>,
     /// By id, the filters that would override an unversioned write which arrived after them.
     pub exemptions: BTreeMap<String, BTreeSet<Rank>>,
     /// The writes that had an effect on each id when it was last deleted.
@@ -200,16 +200,5 @@ impl WriteLog {
             });
         let deletions = Vec::from_iter(deletions);
         self.filtered_deletions.entry(id.to_owned()).or_default().extend(deletions);
-    }
-
-    /// The known issue of `floors::a_late_filter_restores_the_update_that_a_newer_filter_removed`:
-    /// a late filter does not lower the floor that a newer one has set.
-    pub fn keep_deletion(&mut self, id: &str, old: &Replay) {
-        let new = self.replay_writes(id);
-        if let Some(floor) = old.floor
-            && new.floor < Some(floor)
-        {
-            self.writes.get_mut(id).unwrap().push((floor, Effect::Deletion));
-        }
     }
 }
