@@ -288,6 +288,7 @@ impl PreparedChange {
                 segment,
                 &result.segments[base_index],
                 &reverted_ordinals[base_index],
+                resolver,
             );
             let moved = super::reindex::move_documents(builder, segment, ordinals)?;
             segments.extend(moved);
@@ -402,19 +403,31 @@ fn rebase_segment(
     Ok(())
 }
 
-/// Returns the conflicts for which the overlay of `segment` still has a field of the prepared
+/// Returns the conflicts for which the overlay of `segment` may still have a field of a prepared
 /// patch. A later patch replaces only the fields that it has.
 fn find_stale_overlay_entries(
     segment: &SegmentView,
     prepared: &SegmentView,
     conflict_ordinals: &Bitmap,
+    Resolver { index, change, .. }: Resolver,
 ) -> Bitmap {
+    // Only a row patches fields, and a later rebase finds a moved document only through its row.
+    let has_row = |ordinal| {
+        let ReadBuffers { converter, stored, .. } = &mut ReadBuffers::default();
+        segment.load_document(ordinal, stored);
+        extract_document_id(stored, index.primary_key().unwrap_or_default())
+            .is_ok_and(|id| change.find_row(id, converter).is_some())
+    };
     let has_stale_field = |&ordinal: &u32| {
         let [patch, prepared_patch] =
             [segment, prepared].map(|segment| segment.patches.find_patch(ordinal).unwrap_or("{}"));
         let keys =
             std::collections::HashSet::<_>::from_iter(iterate_fields(patch).map(|field| field.key));
-        iterate_fields(prepared_patch).any(|field| !keys.contains(field.key))
+        // An earlier rebase may have replaced the prepared patch, and then deleted the ordinal.
+        let is_replaced =
+            !prepared.live().contains(ordinal) && prepared.patches.find_patch(ordinal).is_some();
+        is_replaced && has_row(ordinal)
+            || iterate_fields(prepared_patch).any(|field| !keys.contains(field.key))
     };
     conflict_ordinals.and(segment.live()).iter().filter(has_stale_field).collect()
 }

@@ -145,7 +145,9 @@ impl<'a> VersionedDocument<'a> {
         self.record_arrival(write, version);
         let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
         if let Some(feed_hash) = write.feed_hash {
-            self.history.record_feed(version, feed_hash);
+            // A row without a version can be above the time of its feed.
+            let feed_version = self.rules.select_version(write, WriteVersion::LOWEST);
+            self.history.record_feed(feed_version, feed_hash);
         }
         self.precedes_dropped_filter |= write.version.is_some()
             && self.rules.versions.is_some_and(|it| version < it.state.get_dropped_version());

@@ -110,8 +110,11 @@ impl History {
     }
 
     pub fn record_feed(&mut self, version: WriteVersion, feed_hash: u64) {
-        if let Err(position) = self.feeds.binary_search(&(version, feed_hash)) {
-            self.feeds.insert(position, (version, feed_hash));
+        let feed = (version, feed_hash);
+        if !self.feeds.contains(&feed) {
+            // A token counts as the newest version until `map_versions` resolves it.
+            let position = self.feeds.partition_point(|it| version.time_token != 0 || *it < feed);
+            self.feeds.insert(position, feed);
             if self.feeds.len() > MAX_FEED_COUNT {
                 self.feeds.remove(1);
             }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_types::versions::ENGINE_VERSION;
 use lockstep_types::{ErrorCode, IndexOperation};
 use serde_json::{Value, json};
@@ -374,4 +375,41 @@ fn a_late_deletion_keeps_the_position_of_a_dotted_key() {
     let deletion = Task::delete_documents(json!([1])).with_version(5);
     apply_tasks(&engine, [Task::update_documents(&row), deletion]);
     assert_eq!(list_values(&engine)[0].to_string(), row.to_string());
+}
+
+#[test]
+fn an_outdated_row_leaves_no_value_in_the_columns_after_two_rebases() {
+    let engine = create_engine();
+    let update =
+        |price, version| Task::update_documents(json!({ "id": 1, "price": price, "v": version }));
+    let settings = Task::update_settings(json!({ "filterableAttributes": ["price"] }));
+    apply_tasks(&engine, [settings, update(3, 1)]);
+    engine.prepare_task(&update(2, 5));
+    apply_tasks(&engine, [update(3, 6)]);
+    engine.engine.refresh_preparations().unwrap();
+    apply_tasks(&engine, [update(3, 7), update(2, 5)]);
+    let count_matches = |filter| {
+        let matches = evaluate_deletion_filter(&engine.get_index(), &json!(filter)).unwrap();
+        matches.iter().map(|ordinals| ordinals.cardinality()).sum::<u64>()
+    };
+    assert_eq!(["price = 2", "price = 3"].map(count_matches), [0, 1]);
+}
+
+#[test]
+fn a_feed_without_a_version_names_a_document_that_is_ahead_of_the_clock() {
+    let mut engine = create_engine();
+    engine.clock_offset = DAY_MICROS;
+    let update = |key: &str, value, time| {
+        Task::update_documents(json!({ "id": 1, key: value })).with_version(time)
+    };
+    let feed = Task::update_documents(json!({ "id": 1, "stock": 1 }));
+    apply_tasks(
+        &engine,
+        [
+            update("name", "rotor", "1970-01-02T01:00:00Z"),
+            feed.into_full_feed(Some("supplier = north"), 1_000_000),
+            update("supplier", "north", "1970-01-01T23:00:00Z"),
+        ],
+    );
+    assert_eq!(list_values(&engine)[0]["supplier"], "north");
 }

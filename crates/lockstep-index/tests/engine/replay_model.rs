@@ -132,6 +132,7 @@ impl ModelIndex {
             if self.get_implicit_time(time).is_some_and(|now| version >= now) {
                 self.log.future_filters.insert(rank);
             }
+            self.log.timed_feeds.extend((!is_versioned).then_some(rank));
             for (id, old) in ids.iter().zip(old_replays) {
                 if is_versioned {
                     if !named_ids.contains(id) {

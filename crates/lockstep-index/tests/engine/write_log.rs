@@ -102,6 +102,8 @@ pub struct WriteLog {
     pub filters: Vec<(Rank, Effect)>,
     /// The filters whose time is not before their `enqueuedAt`.
     pub future_filters: BTreeSet<Rank>,
+    /// The feeds that took their `enqueuedAt`. They do not raise the version of a restarted document.
+    pub timed_feeds: BTreeSet<Rank>,
     /// By id, the filters that would override an unversioned write which arrived after them.
     pub exemptions: BTreeMap<String, BTreeSet<Rank>>,
     /// The writes that had an effect on each id when it was last deleted.
@@ -182,6 +184,7 @@ impl WriteLog {
                 Effect::Filter { filter: None, method: Some(WriteMethod::Replace), .. }
             )
         });
+        let replacements = replacements.filter(|(rank, _)| !self.timed_feeds.contains(rank));
         let stored = parse_version(&document[VERSION_ATTRIBUTE]).map_or(LOWEST, |it| it.0);
         let version = replacements.map(|(rank, _)| rank.0).fold(stored, Ord::max);
         let effect = Effect::Row(WriteMethod::Replace, document.clone());
