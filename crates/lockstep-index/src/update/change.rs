@@ -13,6 +13,7 @@ use lockstep_types::{
 };
 use serde_json::Value;
 
+use super::decision::has_overlapping_keys;
 use super::editor::create_case_error;
 use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
@@ -138,8 +139,16 @@ impl DocumentChange {
         Ok(change)
     }
 
+    /// Whether an update that creates a document applies its dotted keys to its own objects.
+    pub(super) fn merges_new_documents(&self) -> bool {
+        !self.has_version_2_filter
+    }
+
     pub(super) fn differs_in_version_2(&self) -> bool {
-        self.get_upload().is_some_and(|upload| upload.payload.documents.differs_in_version_2())
+        self.get_upload().is_some_and(Upload::has_overlapping_updates)
+            || self
+                .get_upload()
+                .is_some_and(|upload| upload.payload.documents.differs_in_version_2())
             || (self.filter.as_ref().and_then(|json| parse_deletion_filter(json).ok()))
                 .is_some_and(|filter| filter.differs_in_version_2())
     }
@@ -379,6 +388,16 @@ impl DocumentChange {
 }
 
 impl Upload {
+    fn has_overlapping_updates(&self) -> bool {
+        let check_document = |is_found: &mut bool, _, document: &str| {
+            *is_found |= has_overlapping_keys(document);
+            Ok(())
+        };
+        self.method == WriteMethod::Update
+            && (self.payload.documents.visit_documents(check_document))
+                .is_ok_and(|chunks| chunks.contains(&true))
+    }
+
     fn check_documents(&self, index: &IndexView) -> Result<(), ApiError> {
         let KeyedPayload { documents, primary_key, repeated_positions, .. } = &self.payload;
         if documents.document_count() == 0 {

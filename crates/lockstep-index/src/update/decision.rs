@@ -80,6 +80,7 @@ pub(super) struct WriteRules<'a> {
     pub primary_key: &'a str,
     /// `false` promises that no stored document has a top-level key with a dot.
     pub has_dotted_keys: bool,
+    pub merges_new_documents: bool,
     pub versions: Option<VersionRules<'a>>,
     pub filter_floors: &'a FilterFloors,
 }
@@ -217,7 +218,7 @@ impl WriteRules<'_> {
         let [write] = writes else { return None };
         let version = self.select_version(write, newest);
         let is_merged = matches!(write.action, Action::Update(row)
-            if is_stored || self.keeps_history() && has_overlapping_keys(row));
+            if is_stored || self.merges_new_documents && has_overlapping_keys(row));
         let dropped_version = self.versions.map(|rules| rules.state.get_dropped_version());
         let precedes_filter = write.version.is_some()
             && !matches!(write.action, Action::Delete)
@@ -306,6 +307,12 @@ impl WriteRules<'_> {
                 (Action::Delete, editor) => {
                     editor.iter_mut().for_each(|editor| editor.remove_fields(version));
                     (false, true)
+                }
+                (Action::Update(update), editor @ None)
+                    if self.merges_new_documents && has_overlapping_keys(update) =>
+                {
+                    let editor = editor.insert(DocumentEditor::new("{}", std::iter::empty()));
+                    self.merge_update(editor, update, version, |_| {})?
                 }
                 (Action::Replace(document) | Action::Update(document), None) => {
                     editor = Some(DocumentEditor::new(document, std::iter::repeat(version)));

@@ -78,6 +78,7 @@ impl<'a> Resolver<'a> {
             schema: &index.schema,
             primary_key: index.primary_key().unwrap_or_default(),
             has_dotted_keys: index.field_distribution().keys().any(|name| name.contains('.')),
+            merges_new_documents: change.merges_new_documents(),
             versions: attribute.map(|attribute| VersionRules {
                 attribute,
                 settings: index.settings(),

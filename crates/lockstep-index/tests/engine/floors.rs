@@ -413,3 +413,18 @@ fn a_feed_without_a_version_names_a_document_that_is_ahead_of_the_clock() {
     );
     assert_eq!(list_values(&engine)[0]["supplier"], "north");
 }
+
+#[test]
+fn a_dotted_key_changes_the_object_of_a_new_document_without_versions() {
+    let row = json!({ "id": 1, "price": { "net": 10 }, "price.net": 20 });
+    let merged = json!({ "id": 1, "price": { "net": 20 } });
+    for (engine_version, expected) in [(ENGINE_VERSION, &merged), (2, &row)] {
+        let mut engine = TestEngine::new();
+        engine.engine_version = 2;
+        apply_tasks(&engine, [Task::update_settings(json!({}))]);
+        engine.prepare_task(&Task::update_documents(&row));
+        engine.engine_version = engine_version;
+        apply_tasks(&engine, [Task::update_documents(&row)]);
+        assert_eq!(list_values(&engine), json!([expected]));
+    }
+}

@@ -141,7 +141,7 @@ impl ModelIndex {
                     if !named_ids.contains(id) && self.find_position(id).is_some() {
                         self.log.allow_filter_refusals(id, version, filter.as_deref(), &old);
                     }
-                } else if self.find_position(id).is_some() && !matching_ids.contains(id) {
+                } else if self.find_position(id).is_some() {
                     self.log.exemptions.entry(id.clone()).or_default().insert(rank);
                     self.log.drop_unused_exemptions(id);
                 }
@@ -212,7 +212,6 @@ impl ModelIndex {
             for (row, version) in writes {
                 let (mut row, old_floor) = (row.clone(), self.log.replay_writes(id).floor);
                 if method == WriteMethod::Update
-                    && self.is_versioned()
                     && row["size"].is_object()
                     && let Some(width) = row.as_object_mut().unwrap().shift_remove("size.width")
                 {
