@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState, TaskStatus};
 use lockstep_types::{
-    BatchInput, BatchUid, IndexEngine, IndexOperation, TaskInput, TaskUid, VerifiedPayload,
+    BatchInput, BatchUid, EngineError, IndexEngine, IndexOperation, TaskInput, TaskUid,
+    VerifiedPayload,
 };
 
 use super::BackupError;
@@ -233,11 +234,13 @@ impl Timeline {
     }
 
     /// Applies the selected tasks to `engine`, which holds the checkpoint, or only checks them if it
-    /// is `None`. Fails unless every task keeps its outcome.
+    /// is `None`. Fails unless every task keeps its outcome. Calls `run_merges` after each full batch
+    /// of operations: a task's cost grows with the segment count, and background merges lag behind.
     pub fn replay_index(
         &mut self,
         selection: &IndexSelection,
         engine: Option<&dyn IndexEngine>,
+        run_merges: impl Fn() -> Result<(), EngineError>,
     ) -> Result<(), BackupError> {
         let IndexSelection { index_uid, until_task_uid, skipped_task_uids } = selection;
         let (uid, _) = self.generation.get_replay_start();
@@ -246,6 +249,7 @@ impl Timeline {
             input: BatchInput { uid, engine_version: 0, tasks: Vec::new() },
             succeeded_uids: BTreeSet::new(),
         };
+        let mut unmerged_task_count = 0;
         while let Some((task, engine_version)) = self.read_next_task(*until_task_uid)? {
             let uid = task.replay.uid;
             let mut operation = task.replay.operation.clone();
@@ -273,6 +277,11 @@ impl Timeline {
                 batch.apply_tasks(engine)?;
                 batch.input.engine_version = engine_version;
             }
+            if unmerged_task_count >= MAX_BATCH_TASK_COUNT && batch.input.tasks.is_empty() {
+                run_merges()?;
+                unmerged_task_count = 0;
+            }
+            unmerged_task_count += u64::from(operation.is_some());
             if follows_skipped_task || status == Some(TaskStatus::Succeeded) {
                 batch.succeeded_uids.insert(uid);
             }

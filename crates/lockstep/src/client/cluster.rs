@@ -1,7 +1,6 @@
 //! The `lockstep cluster` commands that administer a running cluster.
 
 use std::io::Write;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
@@ -9,9 +8,7 @@ use serde_json::json;
 
 use super::recovery::{RecoveryOptions, recover_cluster};
 use super::status::write_status;
-use super::{Client, ConnectionOptions};
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+use super::{ConnectionOptions, connect_to_node};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -54,20 +51,6 @@ pub enum ClusterCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
-}
-
-/// Returns a client that begins with the first node that responds. A paused node accepts connections,
-/// and a command that has been sent cannot be repeated on another.
-async fn connect_to_node(connection: ConnectionOptions) -> Result<Client> {
-    let mut client = Client::new(connection)?;
-    for _ in 1..client.urls.len() {
-        let probe = client.build_request(0, Method::GET, "/health").timeout(PROBE_TIMEOUT);
-        match probe.send().await {
-            Ok(_) => break,
-            Err(_) => client.urls.rotate_left(1),
-        }
-    }
-    Ok(client)
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -9,6 +9,7 @@ pub mod restore_index;
 mod status;
 pub mod tasks;
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -17,6 +18,8 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
 
 use crate::secret::MasterKeyOptions;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
@@ -43,8 +46,18 @@ pub fn create_progress_bar(total_bytes: u64) -> Result<ProgressBar> {
 pub struct Client {
     http: reqwest::Client,
     urls: Vec<reqwest::Url>,
+    /// The node for the next request, modulo the number of `urls`. It only increases, so concurrent
+    /// failures of one node skip no other.
+    url_index: AtomicUsize,
     key: Option<String>,
     requires_fresh_reads: bool,
+}
+
+/// Returns a client that begins with the first node that responds.
+async fn connect_to_node(connection: ConnectionOptions) -> Result<Client> {
+    let client = Client::new(connection)?;
+    client.select_responsive_url(0).await;
+    Ok(client)
 }
 
 impl Client {
@@ -54,12 +67,30 @@ impl Client {
 
     pub fn with_key(urls: Vec<reqwest::Url>, key: Option<String>) -> Result<Self> {
         let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
-        Ok(Self { http, urls, key, requires_fresh_reads: false })
+        Ok(Self { http, urls, url_index: AtomicUsize::new(0), key, requires_fresh_reads: false })
     }
 
     /// Makes a node answer 503 instead of a stale read.
     pub fn require_fresh_reads(self) -> Self {
         Self { requires_fresh_reads: true, ..self }
+    }
+
+    pub fn get_url_index(&self) -> usize {
+        self.url_index.load(Ordering::Relaxed)
+    }
+
+    /// Directs later requests to the first node from `first_index` on that responds. A paused node
+    /// accepts connections, and would hold a request for its whole timeout.
+    pub async fn select_responsive_url(&self, first_index: usize) {
+        let mut index = first_index;
+        for _ in 1..self.urls.len() {
+            let probe = self.build_request(index, Method::GET, "/health").timeout(PROBE_TIMEOUT);
+            match probe.send().await {
+                Ok(_) => break,
+                Err(_) => index += 1,
+            }
+        }
+        self.url_index.fetch_max(index, Ordering::Relaxed);
     }
 
     /// Successive values of `attempt` select successive nodes.
@@ -98,7 +129,8 @@ impl Client {
     ) -> Result<Value> {
         let mut attempt = 0;
         let response = loop {
-            let mut request = self.build_request(attempt, method.clone(), path);
+            let mut request =
+                self.build_request(self.get_url_index() + attempt, method.clone(), path);
             if let Some(body) = &body {
                 request = request.json(body);
             }

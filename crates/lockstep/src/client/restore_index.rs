@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline};
 use lockstep_index::{Engine, EngineOptions, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
-use lockstep_types::{BatchUid, TaskUid, WorkContext};
+use lockstep_types::{BatchUid, EngineError, TaskUid, WorkContext};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -94,7 +94,7 @@ struct Options {
 
 #[tokio::main]
 pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
-    let client = Client::new(options.connection)?;
+    let client = super::connect_to_node(options.connection).await?;
     let options = Options {
         backup_directory: options.backup_directory,
         scratch_directory: options.scratch_dir.unwrap_or_else(std::env::temp_dir),
@@ -157,7 +157,7 @@ impl IndexRestore<'_> {
         let mut timeline = self.open_timeline()?;
         self.exclude_unsuccessful_tasks(&mut timeline).await?;
         let mut checked = timeline.clone();
-        checked.replay_index(selection, None)?;
+        checked.replay_index(selection, None, || Ok(()))?;
         self.check_continuation(&checked, retained.first_task_uid).await?;
 
         let scratch =
@@ -168,7 +168,12 @@ impl IndexRestore<'_> {
             let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
             timeline.install_checkpoint(&engine, &|bytes| progress.inc(bytes))?;
             progress.finish_and_clear();
-            anyhow::Ok(timeline.replay_index(selection, Some(&engine))?)
+            let run_merges = || match engine.run_pending_merges(|| ()) {
+                // A merge that lacks disk space or memory only makes the replay slower.
+                Err(EngineError::Io(_)) => Ok(()),
+                result => result,
+            };
+            anyhow::Ok(timeline.replay_index(selection, Some(&engine), run_merges)?)
         })?;
         drop(lock);
         let version = engine.get_version().context("the rebuilt index is not published")?;

@@ -150,8 +150,8 @@ impl<'a> TaskSubmitter<'a> {
         build_request: impl Fn(usize) -> RequestBuilder,
     ) -> Result<Bytes> {
         let mut first_failure = None;
-        let mut attempt = 0;
         loop {
+            let attempt = self.client.get_url_index();
             let response = async {
                 anyhow::Ok(Client::send_request(build_request(attempt)).await?.bytes().await?)
             };
@@ -166,7 +166,7 @@ impl<'a> TaskSubmitter<'a> {
             }
             eprintln!("Retrying: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
-            attempt += 1;
+            self.client.select_responsive_url(attempt + 1).await;
         }
     }
 }

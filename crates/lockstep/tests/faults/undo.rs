@@ -309,3 +309,47 @@ async fn restores_keep_versions_and_idempotency_keys() -> Result<()> {
     assert_eq!(read_prices(&client, "catalog").await?, BTreeMap::from([(0, 9)]));
     Ok(())
 }
+
+#[tokio::test]
+async fn commands_send_at_most_one_request_to_a_failed_first_url() -> Result<()> {
+    for is_paused in [false, true] {
+        let cluster = start_cluster(1).await?;
+        let client = cluster.get_client(0);
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let urls = format!("http://{},{}", listener.local_addr()?, client.url);
+        let request_count = Cell::new(0);
+        // Unless it is paused, the node passes the probe and fails afterward.
+        let run_failed_node = async {
+            while !is_paused && let Ok((connection, _)) = listener.accept().await {
+                let (mut connection, mut line) = (BufReader::new(connection), String::new());
+                connection.read_line(&mut line).await?;
+                if line.starts_with("GET /health") {
+                    connection.write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n").await?;
+                } else {
+                    request_count.update(|count| count + 1);
+                }
+            }
+            std::future::pending::<Result<()>>().await
+        };
+        let (path, file) =
+            (get_backup_path(&cluster), cluster.get_scratch_directory().join("a.json"));
+        std::fs::write(&file, generate_parts(0..3).to_string())?;
+        let run_commands = async {
+            for command in [
+                &["import", &file.to_string_lossy(), "--index=catalog"][..],
+                &["backup", &path],
+                &["restore-index", &path, "--index=catalog", "--until-task=0"],
+            ] {
+                cluster.run_command(&[command, &["--url", &urls]].concat()).await?;
+                let count = request_count.take();
+                ensure!(count <= 1, "{command:?} sent {count} requests to the failed node");
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = run_failed_node => result?,
+            result = run_commands => result?,
+        }
+    }
+    Ok(())
+}

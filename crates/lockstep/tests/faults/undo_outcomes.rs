@@ -2,10 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use lockstep_cluster::backup::{BackupCatalog, BackupDirectory, IndexSelection, Timeline};
+use lockstep_index::{Engine, EngineOptions};
+use lockstep_runtime::system::SystemDisk;
 use lockstep_verify::{Client, Cluster, Method, wait_until};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -400,5 +404,40 @@ async fn undo_catches_up_with_concurrent_writers() -> Result<()> {
     tokio::try_join!(try_join_all((0..WRITER_COUNT).map(change_prices)), undo_mistake)?;
     client.run_task(Method::POST, DOCUMENTS_PATH, &json!([])).await?;
     assert!(read_prices(&client, "catalog").await? == expected.into_inner());
+    Ok(())
+}
+
+/// Each task copies the segment list, so unmerged segments make the replay quadratic.
+#[tokio::test]
+async fn replay_of_small_additions_keeps_the_segment_count_bounded() -> Result<()> {
+    const TASK_COUNT: u64 = 1200;
+    let options = create_options().with_node_count(1);
+    let cluster =
+        Cluster::start(options.with_arguments(&["--checkpoint-interval-ms", "600000"])).await?;
+    let client = &cluster.get_client(0);
+    for first_id in (0..TASK_COUNT).step_by(20) {
+        let additions = (first_id..first_id + 20).map(async |id| {
+            client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(id..id + 1)).await
+        });
+        try_join_all(additions).await?;
+    }
+    take_backup(&cluster, 0).await?;
+
+    let directory = BackupDirectory::new(Arc::new(SystemDisk), get_backup_path(&cluster).into());
+    let (mut timeline, _) = Timeline::open(&BackupCatalog { directory }, |_| true)?;
+    assert_eq!(timeline.get_next_task_uid(), 0);
+    let options = EngineOptions { merges_in_background: false, ..Default::default() };
+    let engine = Engine::open(&cluster.get_scratch_directory().join("indexes"), options)?;
+    timeline.install_checkpoint(&engine, &|_| ())?;
+    let selection = IndexSelection {
+        index_uid: "catalog".into(),
+        until_task_uid: None,
+        skipped_task_uids: [].into(),
+    };
+    timeline.replay_index(&selection, Some(&engine), || engine.run_pending_merges(|| ()))?;
+    let version = engine.get_version().context("no version")?;
+    let index = version.get_index("catalog").context("no index")?;
+    assert_eq!(index.document_count(), TASK_COUNT);
+    assert!(index.segments().len() < 300, "{} segments", index.segments().len());
     Ok(())
 }

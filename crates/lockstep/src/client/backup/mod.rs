@@ -19,7 +19,7 @@ pub use remote::RemoteCluster;
 use serde_json::json;
 use tokio::sync::Mutex;
 
-use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
+use super::{ConnectionOptions, ResponseError, create_progress_bar};
 
 /// Begins the temporary uid of an index that `restore-index` uploads.
 pub const COPY_UID_PREFIX: &str = "lockstep-restore-";
@@ -166,7 +166,7 @@ pub async fn create_backup(options: BackupOptions) -> Result<()> {
     let _lock = lock_for_writing(&path)
         .with_context(|| format!("cannot write a backup to {}", path.display()))?;
     let attempt_count = options.connection.urls.len().max(MIN_ATTEMPT_COUNT);
-    let client = Client::new(options.connection)?;
+    let client = super::connect_to_node(options.connection).await?;
     let writer = BackupWriter {
         catalog: open_catalog(&path),
         path,

@@ -1,5 +1,6 @@
 //! The backup routes of a running cluster.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,8 +20,8 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct RemoteCluster<'a> {
     client: &'a Client,
-    /// Selects one of the URLs.
-    failure_count: usize,
+    /// That of the last request.
+    url_index: Cell<usize>,
     request_timeout: Duration,
 }
 
@@ -30,7 +31,7 @@ async fn fetch_bytes(request: RequestBuilder) -> Result<Bytes> {
 
 impl<'a> RemoteCluster<'a> {
     pub fn new(client: &'a Client) -> Self {
-        Self { client, failure_count: 0, request_timeout: MAX_REQUEST_TIMEOUT }
+        Self { client, url_index: Cell::new(0), request_timeout: MAX_REQUEST_TIMEOUT }
     }
 
     /// Fits the timeout to work that took `duration`, so that a paused node is left soon. Each failure
@@ -42,9 +43,9 @@ impl<'a> RemoteCluster<'a> {
     /// Prints `error`, waits, and turns to the next URL.
     pub async fn report_failure(&mut self, error: &anyhow::Error) {
         eprintln!("Retrying: {error:#}");
-        self.failure_count += 1;
         self.request_timeout = MAX_REQUEST_TIMEOUT.min(self.request_timeout * 2);
         tokio::time::sleep(RETRY_INTERVAL).await;
+        self.client.select_responsive_url(self.url_index.get() + 1).await;
     }
 
     pub async fn open_backup(&self) -> Result<BackupManifest> {
@@ -118,8 +119,9 @@ impl<'a> RemoteCluster<'a> {
     }
 
     fn build_request(&self, method: Method, route: &str) -> RequestBuilder {
+        self.url_index.set(self.client.get_url_index());
         self.client
-            .build_request(self.failure_count, method, &format!("/cluster/{route}"))
+            .build_request(self.url_index.get(), method, &format!("/cluster/{route}"))
             .timeout(self.request_timeout)
     }
 }

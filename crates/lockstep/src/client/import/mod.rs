@@ -25,8 +25,8 @@ use self::rows::Rows;
 use self::source::{Source, SourceOptions};
 use self::stored_index::StoredIndex;
 use self::table_encoding::{ENCODED_FORMAT, encode_csv};
+use super::ConnectionOptions;
 use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite};
-use super::{Client, ConnectionOptions};
 
 /// An error lists at most this many invalid rows.
 const MAX_LISTED_ROW_COUNT: usize = 10;
@@ -111,7 +111,7 @@ impl ImportOptions {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn import_file(ImportCommand { options, connection }: ImportCommand) -> Result<()> {
-    let client = Client::new(connection)?.require_fresh_reads();
+    let client = super::connect_to_node(connection).await?.require_fresh_reads();
     let submitter = TaskSubmitter::new(&client, Duration::from_secs(options.retry_seconds));
     match (&options.meilisearch_dump, &options.file, &options.index) {
         (Some(path), ..) => dump::import_dump(&submitter, path).await,
