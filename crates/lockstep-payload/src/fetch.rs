@@ -1,5 +1,6 @@
 //! Verified reads, and the repair of missing, unreadable or corrupt copies from peers.
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -69,8 +70,12 @@ async fn fetch_payload(
             (address, call_peer(store, address, probe, config.call_timeout).await)
         });
     }
-    while let Some((address, response)) = probes.next().await {
-        let Ok(prefix) = response else { continue };
+    let mut holders = probes
+        .filter_map(|(address, response)| {
+            std::future::ready(response.ok().map(|prefix| (address, prefix)))
+        })
+        .peekable();
+    while let Some((address, prefix)) = holders.next().await {
         let reserve = Reserve::for_repair(config.disk_reserve_bytes);
         if compute_hash(&prefix) == payload.hash && !store.state.files.contains_file(payload.id) {
             // The applier may wait for this write, so it does not queue behind new payloads' files.
@@ -80,7 +85,19 @@ async fn fetch_payload(
                 false => lock.write_file(content, reserve).await,
             };
         }
-        match download_payload(store, lock, payload, address, reserve).await {
+        // The timeout of a chunk allows for a slow link, so only probes detect a silent holder.
+        let holder_failure = async {
+            let mut is_answering = true;
+            while is_answering {
+                tokio::time::sleep(config.get_poll_interval()).await;
+                is_answering =
+                    store.state.endpoint.call(address, probe, config.call_timeout).await.is_ok();
+            }
+            if Pin::new(&mut holders).peek().await.is_none() {
+                std::future::pending().await
+            }
+        };
+        match download_payload(store, lock, payload, address, reserve, holder_failure).await {
             Err(error) if error != PayloadError::NoSpace => {
                 tracing::warn!(id = %payload.id, %address, %error, "cannot fetch a payload");
             }
@@ -96,12 +113,13 @@ async fn download_payload(
     payload: PayloadRef,
     address: &str,
     reserve: Reserve,
+    holder_failure: impl Future<Output = ()>,
 ) -> Result<(), PayloadError> {
     let config = &store.state.config;
     let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve);
     let file = writer.file.clone();
     let (chunk_bytes, timeout) = (config.chunk_bytes as u32, config.get_chunk_timeout());
-    download_file(writer, chunk_bytes, &Window::default(), |offset| {
+    let download = download_file(writer, chunk_bytes, &Window::default(), |offset| {
         let (store, address) = (store.clone(), address.to_owned());
         let length = payload.size_bytes.saturating_sub(offset).min(chunk_bytes.into()) as u32;
         let read = ReadChunk { source: ChunkSource::Payload(payload.id), offset, length };
@@ -111,8 +129,14 @@ async fn download_payload(
             }
             call_peer(&store, &address, &read, timeout).await
         }
-    })
-    .await?;
+    });
+    tokio::select! {
+        biased;
+        result = download => result?,
+        () = holder_failure => {
+            return Err(PayloadError::Transfer(format!("{address} has stopped answering")));
+        }
+    }
     file.wait_until_durable(payload).await?;
     lock.link_file(file, payload).await
 }

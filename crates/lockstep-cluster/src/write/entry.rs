@@ -63,6 +63,13 @@ pub(super) struct PendingConfirmation {
     pub deadline: Instant,
 }
 
+/// Whether a write's cost was estimated after the large writes that it has waited for.
+pub(super) enum CostEstimate {
+    Current,
+    Outdated,
+    Running(#[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
+}
+
 pub(super) enum Stage {
     /// The payload has no id. Holds the time at which storing it may begin.
     Unstored(Instant),
@@ -107,6 +114,7 @@ pub(super) struct Work {
     pub sorted_at: Instant,
     pub inversion_check: Option<InversionCheck>,
     pub cost: TaskCost,
+    pub cost_estimate: CostEstimate,
     pub listing: Listing,
     /// A lower bound of the boot time at which `QueueWrite` was appended.
     pub listed_at: Option<Duration>,
@@ -141,6 +149,7 @@ impl Entry {
             sorted_at: close_at,
             inversion_check: None,
             cost: TaskCost::Small,
+            cost_estimate: CostEstimate::Current,
             listing: Listing::Unlisted,
             listed_at: None,
             stage: Stage::Ready,
@@ -285,6 +294,19 @@ impl Work {
         })
     }
 
+    /// Notes that a large write to `index_uids` precedes this one, which may rewrite its documents.
+    pub fn invalidate_cost(&mut self, index_uids: &[String]) {
+        if (self.cost, self.intent) == (TaskCost::Small, Intent::Register)
+            && self.listing != Listing::Unlisted
+            && self
+                .submission
+                .as_ref()
+                .is_some_and(|own| own.upload.is_some() && own.index_uids == index_uids)
+        {
+            self.cost_estimate = CostEstimate::Outdated;
+        }
+    }
+
     pub fn has_preparation(&self) -> bool {
         self.cost != TaskCost::Small
             && self.payload.is_some()
@@ -298,6 +320,7 @@ impl Work {
             && !self.needs_confirmation
             && self.pending_confirmation.is_none()
             && self.inversion_check.is_none()
+            && matches!(self.cost_estimate, CostEstimate::Current)
             && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;
         let (payload, membership_epoch) = self.payload.unzip();

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrival_time::{ArrivalStamp, RetryDelay};
 use crate::ClusterConfig;
+use crate::apply::{Preparer, TaskCost};
 use crate::clock::BootTimestamp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,13 @@ impl Submission {
             record.idempotency_key.request_hash = self.alternate_request_hash.ok_or(error)?;
             state.find_original_task(&record)
         })
+    }
+
+    pub fn estimate_cost(&self, preparer: &Preparer) -> TaskCost {
+        match self.get_index_operation().zip(self.upload.as_ref()) {
+            Some((operation, upload)) => preparer.estimate_cost(operation, upload),
+            None => TaskCost::Small,
+        }
     }
 
     pub fn get_payload_bytes(&self) -> u64 {

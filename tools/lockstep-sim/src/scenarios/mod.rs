@@ -15,6 +15,7 @@ mod index_faults;
 mod latency;
 mod membership;
 mod new_cluster;
+mod payload_fetch;
 mod preparations;
 mod queue_order;
 mod replica;

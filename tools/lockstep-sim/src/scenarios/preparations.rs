@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use lockstep_types::ErrorCode;
+
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::run_scenario;
+use super::{HOST_COUNT, run_scenario};
+use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 
 const LARGE_BYTES: usize = 8 << 20;
@@ -25,5 +28,25 @@ fn replicas_that_skip_a_preparation_do_not_make_its_majority() {
         simulation.assert_task_count_stays(3);
         set_stalled(simulation, followers, false);
         assert_eq!(simulation.wait_for_uid(&feed), Ok(3));
+    });
+}
+
+#[test]
+fn cost_of_a_write_behind_a_feed_is_estimated_after_that_feed() {
+    run_scenario(|simulation, leader, _| {
+        let feed = simulation.send_request(leader, create_request(), 1, LARGE_BYTES);
+        simulation.wait_for_queue_length(leader, 1);
+        let update = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        simulation.get_process(leader).engine.set_min_task_bytes(LARGE_BYTES as u64);
+        assert_eq!(simulation.wait_for_uid(&feed), Ok(1));
+        // Only a write that is prepared meets this fault.
+        for host in 0..HOST_COUNT {
+            simulation
+                .get_process(host)
+                .engine
+                .set_preparation_fault(Some(PreparationFault::DiskFull));
+        }
+        assert_eq!(simulation.wait_for_uid(&update), Err(ErrorCode::NoSpaceLeftOnDevice));
     });
 }

@@ -18,7 +18,7 @@ use super::entry::{Arrival, Outcome};
 use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
 use super::submitter_monitor::SubmitterMonitor;
-use crate::apply::{Preparer, TaskCost};
+use crate::apply::Preparer;
 use crate::consensus::ConsensusError;
 use crate::leader_call::AttemptError;
 use crate::membership::raise_initial_version;
@@ -152,10 +152,7 @@ impl Registrar {
         let request_id = submission.request_id;
         let keyed_submission =
             (!submission.record.idempotency_key.is_generated).then(|| submission.clone());
-        let cost = match submission.get_index_operation().zip(submission.upload.as_ref()) {
-            Some((operation, upload)) => self.preparer.estimate_cost(operation, upload),
-            None => TaskCost::Small,
-        };
+        let cost = submission.estimate_cost(&self.preparer);
         let (responder, mut response) = oneshot::channel();
         let arrival = Arrival {
             submission,

@@ -28,7 +28,7 @@ use crate::apply::TaskCost;
 use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
 use crate::write::batching::BatchPacer;
-use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
+use crate::write::entry::{Arrival, CostEstimate, Entry, Listing, Outcome, Stage};
 use crate::write::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_inversion_error,
 };
@@ -61,6 +61,7 @@ enum JobResult {
     Stored(Result<(PayloadRef, u64), PayloadError>),
     Prepared(Result<(), ApiError>),
     WriteSetRead(WriteSetState),
+    CostEstimated(TaskCost),
     /// Whether the write conflicts with a later write that is registered.
     InversionChecked(bool),
 }
@@ -345,6 +346,13 @@ impl<'a> Session<'a> {
         let Entry { position, work } = &mut self.entries[offset];
         match result {
             JobResult::WriteSetRead(write_set) => position.write_set = write_set,
+            JobResult::CostEstimated(cost) => {
+                (work.cost, work.cost_estimate) = (cost, CostEstimate::Current);
+                position.is_slow |= cost != TaskCost::Small;
+                if cost != TaskCost::Small && matches!(work.stage, Stage::Ready) {
+                    work.stage = Stage::Unprepared;
+                }
+            }
             JobResult::InversionChecked(false) => work.inversion_check = None,
             JobResult::InversionChecked(true) => self.refuse_write(offset, build_inversion_error()),
             JobResult::Stored(Ok(payload)) => {
