@@ -58,7 +58,7 @@ async fn fetch_payload(
     let source = ChunkSource::Payload(payload.id);
     let probe = &ProbePayload(ReadChunk { source, offset: 0, length });
     let members = store.get_members();
-    let mut probes = FuturesUnordered::new();
+    let probes = FuturesUnordered::new();
     for (id, address) in &members.peer_addresses {
         // Otherwise each of a hundred replicas would probe all the others.
         let delay =
@@ -67,14 +67,13 @@ async fn fetch_payload(
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
             }
-            (address, call_peer(store, address, probe, config.call_timeout).await)
+            Some((
+                address.clone(),
+                call_peer(store, address, probe, config.call_timeout).await.ok()?,
+            ))
         });
     }
-    let mut holders = probes
-        .filter_map(|(address, response)| {
-            std::future::ready(response.ok().map(|prefix| (address, prefix)))
-        })
-        .peekable();
+    let mut holders = probes.filter_map(std::future::ready).peekable();
     while let Some((address, prefix)) = holders.next().await {
         let reserve = Reserve::for_repair(config.disk_reserve_bytes);
         if compute_hash(&prefix) == payload.hash && !store.state.files.contains_file(payload.id) {
@@ -91,13 +90,13 @@ async fn fetch_payload(
             while is_answering {
                 tokio::time::sleep(config.get_poll_interval()).await;
                 is_answering =
-                    store.state.endpoint.call(address, probe, config.call_timeout).await.is_ok();
+                    store.state.endpoint.call(&address, probe, config.call_timeout).await.is_ok();
             }
             if Pin::new(&mut holders).peek().await.is_none() {
                 std::future::pending().await
             }
         };
-        match download_payload(store, lock, payload, address, reserve, holder_failure).await {
+        match download_payload(store, lock, payload, &address, reserve, holder_failure).await {
             Err(error) if error != PayloadError::NoSpace => {
                 tracing::warn!(id = %payload.id, %address, %error, "cannot fetch a payload");
             }
@@ -119,7 +118,8 @@ async fn download_payload(
     let writer = StagedWriter::new(store.state.files.clone(), payload.size_bytes, reserve);
     let file = writer.file.clone();
     let (chunk_bytes, timeout) = (config.chunk_bytes as u32, config.get_chunk_timeout());
-    let download = download_file(writer, chunk_bytes, &Window::default(), |offset| {
+    let window = Window::default();
+    let download = download_file(writer, chunk_bytes, &window, |offset| {
         let (store, address) = (store.clone(), address.to_owned());
         let length = payload.size_bytes.saturating_sub(offset).min(chunk_bytes.into()) as u32;
         let read = ReadChunk { source: ChunkSource::Payload(payload.id), offset, length };

@@ -239,6 +239,8 @@ impl SubmitTask {
             let is_generated = self.submission.record.idempotency_key.is_generated;
             // The heartbeat of a write that has a position withdraws it.
             if is_generated && !is_queued && !is_heartbeat && self.is_abandoned(writer) {
+                // A reservation, or an attempt at an earlier leader, may have listed the write.
+                drop(Reservation { writer, task: Some(self.clone()) });
                 return Err(build_abandoned_error());
             }
             self.submission.is_confirmed |= is_queued && !self.is_abandoned(writer);

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use lockstep_types::ErrorCode;
-
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{HOST_COUNT, run_scenario};
-use crate::engine::PreparationFault;
+use super::run_scenario;
 use crate::simulation::Simulation;
 
 const LARGE_BYTES: usize = 8 << 20;
@@ -38,15 +35,11 @@ fn cost_of_a_write_behind_a_feed_is_estimated_after_that_feed() {
         simulation.wait_for_queue_length(leader, 1);
         let update = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
         simulation.wait_for_queue_length(leader, 2);
-        simulation.get_process(leader).engine.set_min_task_bytes(LARGE_BYTES as u64);
+        simulation.get_process(leader).engine.set_batches_stalled(true);
         assert_eq!(simulation.wait_for_uid(&feed), Ok(1));
-        // Only a write that is prepared meets this fault.
-        for host in 0..HOST_COUNT {
-            simulation
-                .get_process(host)
-                .engine
-                .set_preparation_fault(Some(PreparationFault::DiskFull));
-        }
-        assert_eq!(simulation.wait_for_uid(&update), Err(ErrorCode::NoSpaceLeftOnDevice));
+        simulation.run_for_millis(500);
+        assert!(update.get().is_none(), "the update has kept its first estimate");
+        simulation.get_process(leader).engine.set_batches_stalled(false);
+        assert_eq!(simulation.wait_for_uid(&update), Ok(2));
     });
 }

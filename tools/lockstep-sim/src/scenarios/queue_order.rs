@@ -1,5 +1,6 @@
 //! No wrong clock and no lost append lets a write pass a conflicting one that it was sent after.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lockstep_cluster::TaskRequest;
@@ -162,5 +163,24 @@ fn new_leader_knows_the_arrival_of_a_write_that_a_retry_has_joined() {
         simulation.crash_host(leader);
         let uids = [feed, earlier, later].map(|write| simulation.wait_for_uid(&write));
         assert!(matches!(uids, [Ok(1), Ok(2), Ok(3)] | [Ok(1), Err(_), Ok(2)]), "{uids:?}");
+    });
+}
+
+#[test]
+fn abandoned_write_leaves_the_queue_before_its_node_has_learned_of_the_listing() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(150);
+        simulation.router.lock().link_delays.insert((leader, followers[0]), delay);
+        let (request, body) = simulation.record_request(create_request(), 1, SMALL_BYTES);
+        let is_disconnected = request.client.is_disconnected.clone();
+        let body = futures::stream::once(async move {
+            tokio::time::sleep(delay / 2).await;
+            is_disconnected.store(true, Ordering::Relaxed);
+            Ok(body.unwrap())
+        });
+        let write = simulation.submit_stream(followers[0], request, Box::pin(body));
+        simulation.wait_for_queue_length(leader, 1);
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        assert!(simulation.wait_for_queue_length(leader, 0) < WRITE_DURATION);
     });
 }
