@@ -20,3 +20,8 @@ process, which does not help while it stays down.
 
 **Test.** `write_of_a_dead_node_leaves_the_queue_while_leaders_keep_failing` and
 `write_of_a_restarted_node_leaves_the_queue_while_leaders_keep_failing` in the simulator.
+
+**Without a dead node.** An independent model tester of write histories saw the same 5 s after a client had
+abandoned a write and leadership moved. The submitter had not learned that the write was listed, and returned
+without withdrawing it. It now sends `Abandon`. Test:
+`abandoned_write_leaves_the_queue_before_its_node_has_learned_of_the_listing`.

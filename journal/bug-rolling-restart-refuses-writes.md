@@ -33,3 +33,7 @@ have waited for a new leader. A node that finds no leader serves up to two elect
 
 **Second round.** With an election timeout of 25 s and a paused leader, a starting node refused
 connections while it waited for the leader's clock, and a fault script timed out. That wait now ends after 2 s.
+
+**Without enough CPU.** At a load average near 100 on 32 cores, the test passed 8 of 8 runs, one of them on two
+cores. On one shared core it failed every run: all replicas fell up to 120 tasks behind, so `minTaskUid` timed
+out, and writes waited beyond their clients' timeout or were refused as inversions. No fix was tried.

@@ -225,7 +225,8 @@ impl Entry {
                 false => Scope::new(submission.record.operation.task_type(), has_write_set),
             };
             self.position.is_slow = cost != TaskCost::Small
-                || is_late
+                // A late reservation is confirmed only once it is listed.
+                || work.needs_confirmation
                 || work.listing != Listing::Unlisted
                 || work.intent != Intent::Register
                 || upload.is_some_and(|upload| upload.get_inline_content().is_none());
@@ -355,5 +356,42 @@ impl Work {
 
     pub fn send_outcome(&mut self, outcome: &Outcome) {
         self.responders.drain(..).for_each(|responder| drop(responder.send(outcome.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_tasks::{IdempotencyKey, TaskOperation};
+    use lockstep_types::IndexOperation;
+
+    use super::*;
+
+    fn build_arrival(intent: Intent, is_late: bool) -> Arrival {
+        let operation = IndexOperation::DeleteAllDocuments { index_uid: "parts".into() };
+        let key = IdempotencyKey { key: [0; 16], request_hash: [0; 16], is_generated: true };
+        let submission = serde_json::json!({
+            "request_id": 1, "submitter": "n1", "index_uids": ["parts"], "intent": intent,
+            "record": RegisterTask::new(TaskOperation::Index(operation), key), "age": Duration::ZERO,
+            "is_queued": false, "is_heartbeat": false, "is_abandoned": false, "is_confirmed": false,
+        });
+        Arrival {
+            submission: serde_json::from_value(submission).unwrap(),
+            cost: TaskCost::Small,
+            is_late,
+            arrived_at: Duration::ZERO,
+            arrival_time: None,
+            position_token: 0,
+            deadline: Instant::now(),
+            responder: oneshot::channel().0,
+        }
+    }
+
+    #[test]
+    fn prompt_write_that_completes_a_late_reservation_is_listed() {
+        let mut entry = Entry::new(1, vec!["parts".into()], Scope::Index, Instant::now());
+        for (intent, is_late) in [(Intent::Reserve, true), (Intent::Register, false)] {
+            entry.record_arrival(build_arrival(intent, is_late), Instant::now()).unwrap();
+        }
+        assert!(entry.work.needs_confirmation && entry.position.is_slow);
     }
 }
