@@ -160,6 +160,7 @@ impl<'a> QueryPlan<'a, '_> {
         range: Range<usize>,
         needs_matches: bool,
     ) -> Result<QueryResult<'a>, ApiError> {
+        self.charge_sort_keys(range.end)?;
         let has_threshold = self.request.score_threshold.is_some() && self.text.has_terms();
         if needs_matches && !has_threshold {
             return self.rank_matches(range);
@@ -170,6 +171,7 @@ impl<'a> QueryPlan<'a, '_> {
         let count = if needs_matches { self.index.document_count() as usize } else { range.end };
         if needs_matches {
             self.work.charge_units(WorkScale::new(self.index).get_distinct_units())?;
+            self.charge_sort_keys(count.saturating_sub(range.end))?;
         }
         let filters = self.request.filter.as_ref().map(|filter| {
             let segments = self.index.segments().iter();
@@ -203,6 +205,17 @@ impl<'a> QueryPlan<'a, '_> {
 
     /// Returns the first `count` hits among the `documents` of each segment, which all match.
     pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
+        self.charge_sort_keys(count)?;
+        self.rank_candidates(documents, count)
+    }
+
+    fn charge_sort_keys(&self, hit_count: usize) -> Result<(), ApiError> {
+        let units = WorkScale::new(self.index).get_sort_key_units(hit_count, self.criteria.len());
+        Ok(self.work.charge_units(units)?)
+    }
+
+    /// Like `rank_among`, for a `count` whose sort keys are already charged.
+    fn rank_candidates(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
         let filters = documents.iter().map(SplitFilter::from);
         self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count, 0)
     }
@@ -227,7 +240,7 @@ impl<'a> QueryPlan<'a, '_> {
         let (mut documents, page) =
             (vec![Bitmap::new(); self.index.segments().len()], page.finish(range));
         page.iter().for_each(|&(number, ordinal)| documents[number].add(ordinal));
-        self.rank_among(&documents, page.len())
+        self.rank_candidates(&documents, page.len())
     }
 
     fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use crate::{Settings, is_path_within};
+use foldhash::HashSet;
+
+use crate::{Settings, is_path_within, iterate_parent_paths};
 
 /// Ends the name of a field that stands for all keys of an object that look like data.
 pub const ANY_KEY_SUFFIX: &str = ".*";
@@ -126,7 +128,11 @@ fn rate_title_name(path: &str) -> Option<u8> {
 /// with the name of a title.
 pub(crate) fn find_fallback_title(settings: &Settings) -> Option<&str> {
     let attributes = settings.searchable_attributes.iter().map(String::as_str);
-    let mut attributes = attributes.filter(|attribute| !settings.is_part_number(attribute));
+    let part_numbers =
+        HashSet::from_iter(settings.part_number_attributes.iter().map(String::as_str));
+    let mut attributes = attributes.filter(|&attribute| {
+        !iterate_parent_paths(attribute).chain([attribute]).any(|path| part_numbers.contains(path))
+    });
     let is_unnamed = attributes.clone().all(|it| it != "*" && rate_title_name(it).is_none());
     attributes.next().filter(|_| is_unnamed)
 }

@@ -86,6 +86,17 @@ impl Language {
         }))
     }
 
+    /// The distinct languages of `locales`, in order.
+    pub fn from_locales(locales: &[Locale]) -> Vec<Self> {
+        let mut languages = Vec::new();
+        for language in locales.iter().copied().filter_map(Self::from_locale) {
+            if !languages.contains(&language) {
+                languages.push(language);
+            }
+        }
+        languages
+    }
+
     /// Spells the normalized `word` as if its `ae`, `oe` and `ue` had been German umlauts.
     pub fn transliterate(self, word: &str) -> Cow<'_, str> {
         let digraphs = [("ae", "a"), ("oe", "o"), ("ue", "u")].into_iter();

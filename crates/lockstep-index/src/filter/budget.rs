@@ -19,6 +19,11 @@ const MIN_LONG_DOCUMENT_BYTES: u64 = 16 << 10;
 /// A request may have this many texts with phrases on any index.
 const MIN_PHRASE_TEXT_COUNT: u64 = 8;
 
+/// The charge for ranking a hit covers this many sort keys.
+const INCLUDED_SORT_KEY_COUNT: usize = 16;
+/// Each further key is charged for its memory, which every segment's candidates need again.
+const SORT_KEY_UNITS: u64 = 1000;
+
 /// The size of an index, as far as work depends on it.
 #[derive(Clone, Copy)]
 pub struct WorkScale {
@@ -64,6 +69,12 @@ impl WorkScale {
     /// Ranking the first `hit_count` documents.
     pub fn get_ranking_units(self, hit_count: usize) -> u64 {
         100 * self.document_count.min(hit_count as u64)
+    }
+
+    /// Holding `criterion_count` sort keys for each of `hit_count` documents.
+    pub fn get_sort_key_units(self, hit_count: usize, criterion_count: usize) -> u64 {
+        let key_count = criterion_count.saturating_sub(INCLUDED_SORT_KEY_COUNT) as u64;
+        SORT_KEY_UNITS * key_count * self.document_count.min(hit_count as u64)
     }
 
     /// The rest of the time that ranking `hit_count` matches takes. It is charged only if another

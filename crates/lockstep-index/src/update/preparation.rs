@@ -18,7 +18,7 @@ use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::storage::FileStore;
 use crate::versioning::{WriteVersion, parse_version, read_version};
-use crate::{IndexView, SettingsPatch, Version, extract_document_id, iterate_fields};
+use crate::{IndexView, Settings, SettingsPatch, Version, extract_document_id, iterate_fields};
 
 /// Payloads of this size are prepared one at a time, which bounds memory.
 pub(crate) const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
@@ -39,6 +39,12 @@ const MAX_WORST_CASE_BYTES: u64 = 128 << 10;
 /// Below this cost, or above this payload size, an estimate does not parse the payload.
 const MIN_REFINED_ESTIMATE_BYTES: u64 = 64 << 10;
 const MAX_REFINED_PAYLOAD_BYTES: usize = 256 << 10;
+
+/// Each path of a write is compared with each entry of the attribute lists. Every multiple of this
+/// many entries adds the write's size to its estimate.
+const LIST_ENTRIES_PER_COST_MULTIPLE: usize = 1000;
+/// A pattern with a leading `*`, or one that is compared with every parent of a path.
+const LIST_ENTRIES_PER_PATTERN: usize = 32;
 
 /// The result of a task on an earlier version. It saves time and never changes an outcome.
 pub(crate) enum Preparation {
@@ -167,6 +173,10 @@ pub(crate) fn estimate_input_bytes(
     let estimate_cost = |(mean_bytes, max_bytes): (u64, u64), divisor: u64| {
         (mean_bytes / divisor).max((max_bytes / divisor).min(MAX_WORST_CASE_BYTES))
     };
+    let cost_factor = compute_cost_factor(index.settings());
+    let scale_cost =
+        |cost: u64| cost.max(cost.saturating_mul(cost_factor).min(MAX_WORST_CASE_BYTES));
+    let payload_cost = scale_cost(bytes.len() as u64);
     let filter_bytes = MIN_FILTER_BYTES.max(document_count / FILTERED_DOCUMENTS_PER_INDEXED_BYTE);
     let stored_cost = match *operation {
         IndexOperation::UpdateSettings { .. } => index_bytes,
@@ -181,8 +191,12 @@ pub(crate) fn estimate_input_bytes(
             } else {
                 b'{'
             });
+            let max_rewrite_cost = match payload_cost {
+                MIN_REFINED_ESTIMATE_BYTES.. => stored_bytes.1,
+                _ => scale_cost(stored_bytes.1),
+            };
             let rewrites_documents = method == WriteMethod::Update
-                && stored_bytes.1 >= MIN_REFINED_ESTIMATE_BYTES
+                && max_rewrite_cost >= MIN_REFINED_ESTIMATE_BYTES
                 && bytes.len() <= MAX_REFINED_PAYLOAD_BYTES
                 && changes_text(index, format, payload);
             estimate_cost(
@@ -192,7 +206,22 @@ pub(crate) fn estimate_input_bytes(
         }
         _ => 0,
     };
-    stored_cost.max(bytes.len() as u64)
+    scale_cost(stored_cost).max(payload_cost)
+}
+
+/// The factor by which the lists in `settings` can raise the cost of indexing a byte.
+fn compute_cost_factor(settings: &Settings) -> u64 {
+    let filterable_counts = (settings.filterable_attributes.iter())
+        .flat_map(|rule| rule.patterns())
+        .map(|pattern| if pattern.starts_with('*') { LIST_ENTRIES_PER_PATTERN } else { 1 });
+    let localized_counts = (settings.localized_attributes.iter().flatten())
+        .map(|rule| rule.attribute_patterns.len() * LIST_ENTRIES_PER_PATTERN + rule.locales.len());
+    let entry_count = filterable_counts.chain(localized_counts).sum::<usize>()
+        + settings.searchable_attributes.len()
+        + settings.sortable_attributes.len()
+        + settings.part_number_attributes.len()
+        + settings.ranking_rules.len();
+    1 + (entry_count / LIST_ENTRIES_PER_COST_MULTIPLE) as u64
 }
 
 /// Whether some of a sample of the updates in `payload` can change searchable text.

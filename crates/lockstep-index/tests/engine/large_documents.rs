@@ -159,3 +159,22 @@ fn dotted_keys_whose_prefixes_dwarf_their_document_are_refused() {
     assert_eq!(write_keys("shop.berlin.net.".into()), None);
     assert!(write_keys("a.".repeat(400)).unwrap().message.contains("dotted field paths"));
 }
+
+#[test]
+fn long_attribute_lists_raise_the_estimate_of_a_write() {
+    let members = Value::from_iter((0..500).map(|number| (format!("k{number}"), 1)));
+    let write = Task::replace_documents(json!([{ "id": 1, "data": members }]));
+    for (pattern_count, expected) in [(20, false), (1000, true)] {
+        let patterns = Vec::from_iter((0..pattern_count).map(|number| format!("*x{number}*")));
+        for settings in [
+            json!({ "filterableAttributes": [{ "attributePatterns": patterns }] }),
+            json!({ "localizedAttributes": [{ "attributePatterns": patterns, "locales": ["de"] }] }),
+        ] {
+            let engine = create_engine(EngineOptions::default());
+            engine.apply_task(Task::update_settings(settings));
+            let estimate =
+                engine.engine.estimate_task_bytes(&write.operation, &write.create_payload());
+            assert_eq!(estimate >= 64 << 10, expected, "{pattern_count} patterns");
+        }
+    }
+}

@@ -178,10 +178,9 @@ impl<'a> Matcher<'a> {
     fn load_attribute<'c>(&self, (path, cell): (&str, &'c AttributeCell)) -> &'c Attribute {
         cell.get_or_init(|| {
             let settings = self.index.settings();
-            let locales = settings.get_locales(path).iter().copied();
             Attribute {
                 role: AttributeRole::new(settings, path, 1),
-                languages: locales.filter_map(Language::from_locale).collect(),
+                languages: Language::from_locales(settings.get_locales(path)),
             }
         })
     }

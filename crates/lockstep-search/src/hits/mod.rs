@@ -80,6 +80,10 @@ impl<'a> HitWriter<'a> {
         self.work.charge_units(document.len() as u64 * byte_units)?;
         write_separator(output);
         self.attribute_writer.write_document(document, output);
+        let comparison_units = self.attribute_writer.take_comparison_units();
+        if comparison_units > 0 {
+            self.work.charge_units(comparison_units * (1 + traversal_count))?;
+        }
         // Reopens the object.
         output.pop();
         if let Some(formatter) = &mut self.formatter {

@@ -6,6 +6,10 @@ use super::paths::{PathId, PathTable};
 use crate::ExcludedAttributes;
 use crate::json::write_separator;
 
+/// The charge for reading a document covers the comparison of its paths with this many names.
+const INCLUDED_NAME_COUNT: usize = 256;
+const COMPARED_NAME_UNITS: u64 = 1;
+
 /// How much of the value at a path is selected.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Coverage {
@@ -119,6 +123,15 @@ impl<'a> AttributeWriter<'a> {
         Self(Projector::new(sets))
     }
 
+    /// Returns the work of comparing new paths with the names in the sets since the last call.
+    pub fn take_comparison_units(&mut self) -> u64 {
+        let name_count: usize =
+            self.0.projection.iter().filter_map(|set| set.names).map(<[_]>::len).sum();
+        let path_units =
+            name_count.saturating_sub(INCLUDED_NAME_COUNT) as u64 * COMPARED_NAME_UNITS;
+        std::mem::take(&mut self.0.created_rule_count) * path_units
+    }
+
     #[inline]
     pub fn write_document(&mut self, document: &str, output: &mut Vec<u8>) {
         if self.0.projection.iter().all(|set| set.is_complete()) {
@@ -134,11 +147,17 @@ pub(super) struct Projector<P: Projection> {
     pub projection: P,
     paths: PathTable<(Coverage, P::Rule)>,
     array_indexes: Vec<usize>,
+    created_rule_count: u64,
 }
 
 impl<P: Projection> Projector<P> {
     pub fn new(projection: P) -> Self {
-        Self { projection, paths: PathTable::default(), array_indexes: Vec::new() }
+        Self {
+            projection,
+            paths: PathTable::default(),
+            array_indexes: Vec::new(),
+            created_rule_count: 0,
+        }
     }
 
     pub fn write_document(&mut self, document: &str, output: &mut Vec<u8>) {
@@ -150,7 +169,10 @@ impl<P: Projection> Projector<P> {
         output.push(b'{');
         let (content_start, mut previous) = (output.len(), None);
         for member in iterate_members(json) {
-            let create_rule = |path: &str| self.projection.create_rule(path);
+            let create_rule = |path: &str| {
+                self.created_rule_count += 1;
+                self.projection.create_rule(path)
+            };
             let Some((path, value)) = self.paths.find_path((parent, previous), member, create_rule)
             else {
                 break;

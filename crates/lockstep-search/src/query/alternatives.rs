@@ -1,6 +1,7 @@
 //! Lists the forms in which a document may have the words of a query.
 
 use compact_str::CompactString;
+use itertools::Itertools;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
     Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
@@ -18,6 +19,8 @@ const MAX_JOINED_TERM_COUNT: usize = 3;
 /// In bytes. Longer words and numbers are not split.
 const MAX_SPLIT_WORD_LENGTH: usize = 48;
 const MAX_SPLIT_NUMBER_LENGTH: usize = 16;
+/// After this many synonyms of a term that exceed the word budget, no shorter one is looked for.
+const MAX_SKIPPED_SYNONYM_COUNT: usize = 256;
 
 struct Builder<'a> {
     text: &'a QueryText<'a>,
@@ -265,7 +268,7 @@ impl Builder<'_> {
         // A key may begin or end with a word that is no term, as `the works` does.
         let earliest = text.terms[..first].last().map_or(0, |previous| previous.last_token + 1);
         let first_token = text.terms[first].first_token;
-        let mut found: Vec<(usize, &Phrase)> = Vec::new();
+        let mut sorted_lists = Vec::new();
         for start in earliest.max(first_token.saturating_sub(2))..=first_token {
             let (mut key, mut last) = (String::new(), first);
             for (index, token) in text.tokens.iter().enumerate().skip(start) {
@@ -283,18 +286,22 @@ impl Builder<'_> {
                     let stem = &key[..key.len() - token.text.len()];
                     let keys = list_plural_forms(token.text).map(|form| [stem, &*form].concat());
                     for key in keys.chain([key.clone()]) {
-                        found.extend(
-                            synonyms.get_alternatives(&key).iter().map(|phrase| (last, phrase)),
-                        );
+                        let phrases = synonyms.get_alternatives(&key);
+                        if !phrases.is_empty() {
+                            sorted_lists.push(phrases.iter().map(move |phrase| (last, phrase)));
+                        }
                     }
                 }
             }
         }
-        found.sort_unstable();
-        found.dedup();
-        for (last, phrase) in found {
+        let mut skipped_count = 0;
+        for (last, phrase) in sorted_lists.into_iter().kmerge().dedup() {
             if self.budget.try_spend(phrase.words.len()) {
                 self.add_phrase(Coverage::from_span(first, last), Equivalent, phrase.clone());
+            } else if self.budget.remaining == 0 || skipped_count == MAX_SKIPPED_SYNONYM_COUNT {
+                break;
+            } else {
+                skipped_count += 1;
             }
         }
     }

@@ -114,3 +114,47 @@ fn attribute_lists_have_limits() {
         }
     }
 }
+
+/// Distinct words of six letters.
+fn list_words(count: usize) -> Vec<String> {
+    let spell_digit = |digit: u8| char::from(digit - b'0' + b'a');
+    Vec::from_iter(
+        (0..count).map(|number| format!("{number:06}").bytes().map(spell_digit).collect()),
+    )
+}
+
+#[test]
+fn synonyms_past_the_word_budget_are_not_read() {
+    run_with_timeout(|| {
+        let words = list_words(300_000);
+        let settings = json!({"synonyms": {"brake": words}, "searchCutoffMs": 0});
+        let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": "brake"}]));
+        for _ in 0..1000 {
+            assert_eq!(engine.search_ids(json!({"q": "brake ".repeat(64)})), [1]);
+        }
+    });
+}
+
+#[test]
+fn repeated_locales_are_stemmed_once() {
+    run_with_timeout(|| {
+        let rule = json!({"attributePatterns": ["*"], "locales": (["deu", "en"].repeat(50_000))});
+        // No stemmer changes these words, so repeated stemming takes time but no memory.
+        let text = list_words(7000).join("x ") + "x bremsen";
+        let engine = TestEngine::with_index(
+            json!({"localizedAttributes": [rule]}),
+            json!([{"id": 1, "text": text}]),
+        );
+        assert_eq!(engine.search_ids(json!({"q": "bremse ", "attributesToHighlight": ["*"]})), [1]);
+    });
+}
+
+#[test]
+fn long_searchable_and_part_number_lists_take_linear_time() {
+    run_with_timeout(|| {
+        let names = list_names(200_000);
+        let settings = json!({"searchableAttributes": names, "partNumberAttributes": names});
+        let engine = TestEngine::with_index(settings, json!([{"id": 1, "x7": "AB1234"}]));
+        assert_eq!(engine.search_ids(json!({"q": "AB1234"})), [1]);
+    });
+}

@@ -144,3 +144,37 @@ fn deep_pages_of_many_queries_are_refused_before_most_have_run() {
     // A refusal by a query's own charge would begin with its position.
     assert!(run_queries(1000).unwrap_err().message.starts_with("The request exceeds"));
 }
+
+#[test]
+fn sort_keys_are_charged_for_each_hit_and_ranking_rule() {
+    for (rule_count, expected) in [(16, true), (3000, false)] {
+        let rules = Vec::from_iter((0..rule_count).map(|number| format!("f{number}:asc")));
+        let settings = json!({"rankingRules": rules, "filterableAttributes": ["name"]});
+        let documents = (0..1000).map(|id| json!({"id": id, "name": "pad"}));
+        let engine = TestEngine::with_index(settings, documents.collect());
+        assert!(fits_budget(&engine, &json!({"limit": 20}), WorkContext::REQUEST_UNITS));
+        for body in [
+            json!({"limit": 1000}),
+            json!({"q": "pad", "offset": 980}),
+            json!({"q": "pad", "rankingScoreThreshold": 0.1, "facets": ["name"]}),
+            json!({"limit": 500, "distinct": "name"}),
+        ] {
+            assert_eq!(fits_budget(&engine, &body, WorkContext::REQUEST_UNITS), expected, "{body}");
+        }
+    }
+}
+
+#[test]
+fn long_displayed_lists_are_charged_for_each_distinct_path() {
+    for (name_count, key_step, expected) in [(200, 100, true), (5000, 0, true), (5000, 100, false)]
+    {
+        let names = Vec::from_iter((0..name_count).map(|number| format!("value.x{number}")));
+        let documents = (0..20).map(|id| {
+            let members = (0..100).map(|number| (format!("k{}", id * key_step + number), 1));
+            json!({"id": id, "value": Value::from_iter(members)})
+        });
+        let engine =
+            TestEngine::with_index(json!({"displayedAttributes": names}), documents.collect());
+        assert_eq!(fits_budget(&engine, &json!({}), 2_000_000), expected);
+    }
+}

@@ -146,12 +146,7 @@ impl<'a> TextBuilder<'a> {
                 pads_partial_keys: self.analyzer_version >= 3,
             },
             title_priority: get_title_priority(settings, self.fallback_title, &name),
-            languages: settings
-                .get_locales(&name)
-                .iter()
-                .copied()
-                .filter_map(Language::from_locale)
-                .collect(),
+            languages: Language::from_locales(settings.get_locales(&name)),
             field_numbers: Vec::new(),
             last_value: (0, 0, false),
             name: name.into_owned(),
