@@ -19,7 +19,8 @@ A multi-search also parsed and copied its token's filter for each query.
 parsed or executed. The queries of a multi-search share one parsed filter for each rule of the token.
 Counting conditions while parsing was rejected on paper: it bounds only the first row.
 
-**Test.** `extreme_requests::large_filters_are_parsed_a_few_at_a_time` and
+**Test.** `extreme_requests::large_filters_are_parsed_a_few_at_a_time`,
+`large_deletion_filters_are_parsed_a_few_at_a_time` and
 `the_queries_of_a_multi_search_share_the_filter_of_their_token`.
 
 **Cost.** By default about 4 MB of large reads execute at once, and the others wait in order of arrival.

@@ -87,6 +87,22 @@ async fn large_filters_are_parsed_a_few_at_a_time() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn large_deletion_filters_are_parsed_a_few_at_a_time() -> Result<()> {
+    let (cluster, client) = start_cluster(1, &["--memory-budget-bytes", "500000000"]).await?;
+    let status_path = format!("/proc/{}/status", cluster.get_process_id(0).expect("the node runs"));
+    let start_kib = read_memory_kib(&status_path, "VmHWM:")?;
+    let body = json!({"filter": create_element_filter(120_000)});
+    let path = "/indexes/parts/documents/delete";
+    let requests = (0..24).map(|_| client.send_json(Method::POST, path, &body));
+    for response in futures::future::try_join_all(requests).await? {
+        assert_eq!(response.get_error_code(), "invalid_document_filter");
+    }
+    let growth_mib = read_memory_kib(&status_path, "VmHWM:")?.saturating_sub(start_kib) >> 10;
+    assert!(growth_mib < 900, "the memory grew by {growth_mib} MiB");
+    Ok(())
+}
+
 #[tokio::test]
 async fn the_queries_of_a_multi_search_share_the_filter_of_their_token() -> Result<()> {
     let queries = vec![json!({"indexUid": "parts"}); 500];
