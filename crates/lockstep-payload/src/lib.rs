@@ -165,7 +165,7 @@ impl Members {
 
 impl PayloadStore {
     /// Opens or creates `directory` and the journal `<directory>.journal`, and registers the peer
-    /// services on `endpoint`. Waits while the disk is full or fails.
+    /// services on `endpoint`. Waits while the directories cannot be created or read.
     pub async fn open(
         runtime: Runtime,
         endpoint: Endpoint,

@@ -201,6 +201,13 @@ pub trait Disk: Send + Sync + 'static {
         }
     }
 
+    /// Like `create_directory`, but also succeeds if `path` exists and cannot be synced. The caller
+    /// must sync its parent before it relies on the entry.
+    fn ensure_directory(&self, path: &Path) -> io::Result<()> {
+        self.create_directory(path)
+            .or_else(|error| self.list_directory(path).map(drop).or(Err(error)))
+    }
+
     fn remove_file_if_present(&self, path: &Path) -> io::Result<()> {
         match self.remove_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

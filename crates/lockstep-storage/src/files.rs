@@ -106,7 +106,7 @@ pub struct FileStore {
 
 impl FileStore {
     pub fn open(disk: Arc<dyn Disk>, path: &Path, limits: StorageLimits) -> io::Result<Self> {
-        disk.create_directory(path)?;
+        disk.ensure_directory(path)?;
         let (mut files, mut spares, mut next_number) = (BTreeMap::new(), SpareFiles::default(), 0);
         for name in disk.list_directory(path)? {
             let file_path = path.join(&name);

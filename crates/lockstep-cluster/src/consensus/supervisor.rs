@@ -74,6 +74,7 @@ impl Supervisor {
 
     /// Runs Raft, and restarts it when it stops. Returns only if the node's history has forked.
     pub async fn supervise_raft(&self) {
+        self.context.stores.sync_initial_content().await;
         acquire_cluster_id(&self.context, &self.discovery).await;
         loop {
             let reason = match self.start_raft().await {

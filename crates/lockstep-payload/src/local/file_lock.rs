@@ -113,7 +113,8 @@ impl FileLock {
             drop(self.files.journal_queue.try_send(record));
             completion.await.unwrap_or_default();
         }
-        let is_stored = self.files.journal.get_content(self.id).is_some();
+        let is_stored =
+            self.files.journal.is_synced() && self.files.journal.get_content(self.id).is_some();
         if is_stored {
             tokio::spawn(self.files.clone().evict_from_journal(self.id));
         }
@@ -188,7 +189,11 @@ impl FileLock {
 
     /// Returns whether this node holds `payload`, and if so makes it durable.
     pub async fn confirm_file(self: &Arc<Self>, payload: PayloadRef) -> Result<bool, PayloadError> {
+        let is_synced = self.files.journal.is_synced();
         match self.files.journal.get_content(self.id) {
+            Some(content) if !is_synced && content.hash == payload.hash => {
+                self.copy_to_file(content, Reserve::default()).await.map(|()| true)
+            }
             Some(content) => Ok(content.hash == payload.hash),
             None if self.files.contains_file(self.id) => self.verify_and_sync_file(payload).await,
             None => Ok(false),

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use lockstep_runtime::{Disk, DiskFile, OpenMode, PAGE_BYTES};
+use lockstep_runtime::{Disk, DiskFile, OpenMode, PAGE_BYTES, is_transient_error};
 use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{Digest, PayloadId, VerifiedPayload};
 use parking_lot::Mutex;
@@ -38,9 +38,11 @@ struct Slots {
     free_indexes: VecDeque<usize>,
     /// By slot index, for each slot in use.
     record_counts: BTreeMap<usize, usize>,
-    /// The slot index and the content of each durable record.
+    /// The slot index and the content of each record.
     records: BTreeMap<PayloadId, (usize, VerifiedPayload)>,
     unreadable_indexes: BTreeSet<usize>,
+    /// Until [`Journal::sync_file`] sets it, the records are only readable, and no slot is written.
+    is_synced: bool,
 }
 
 impl Slots {
@@ -85,26 +87,53 @@ impl Journal {
         }
         let journal = Self { path: path.clone(), slots: Mutex::default() };
         match disk.open_file(&path, OpenMode::Read) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                journal.slots.lock().is_synced = true
+            }
             Err(error) => return Err(error),
             Ok(file) => {
-                // The previous process may have ended before an fsync, or after a failed one.
-                disk.open_file(&path, OpenMode::OpenOrCreate)?.rewrite_and_sync()?;
-                disk.sync_directory(directory)?;
                 for slot_index in 0..file.get_size()? as usize / SLOT_BYTES {
                     journal.load_slot(&*file, slot_index);
+                }
+                match journal.sync_file(disk) {
+                    Err(error) if is_transient_error(&error) => {
+                        tracing::error!(%error, "cannot sync the payload journal; retrying");
+                    }
+                    result => result?,
                 }
             }
         }
         Ok(journal)
     }
 
+    /// Makes the loaded records durable: the previous process may have ended before an fsync, or
+    /// after a failed one. Blocks. Calls must not overlap.
+    pub fn sync_file(&self, disk: &dyn Disk) -> io::Result<()> {
+        let file = disk.open_file(&self.path, OpenMode::OpenOrCreate)?;
+        file.rewrite_and_sync()?;
+        disk.sync_directory(self.path.parent().expect("`open` has checked it"))?;
+        // A record that never reached the device may have left the page cache since it was loaded.
+        let slot_indexes = Vec::from_iter(self.slots.lock().record_counts.keys().copied());
+        let mut stored_ids = BTreeSet::new();
+        for slot_index in slot_indexes {
+            let (slot, result) = read_slot(&*file, slot_index);
+            stored_ids.extend(decode_slot(&slot).map(|(id, _)| id));
+            self.slots.lock().unreadable_indexes.extend(result.is_err().then_some(slot_index));
+        }
+        for (id, _) in self.list_records().into_iter().filter(|(id, _)| !stored_ids.contains(id)) {
+            self.remove_record(id);
+        }
+        self.slots.lock().is_synced = true;
+        Ok(())
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.slots.lock().is_synced
+    }
+
     /// Loads the records before the first unreadable page, and returns the ids that are new. Blocks.
     fn load_slot(&self, file: &dyn DiskFile, slot_index: usize) -> Vec<PayloadId> {
-        let mut slot = vec![0; SLOT_BYTES];
-        let offsets = (slot_index * SLOT_BYTES..).step_by(PAGE_BYTES);
-        let mut pages = offsets.zip(slot.chunks_mut(PAGE_BYTES));
-        let result = pages.try_for_each(|(offset, page)| file.read_exact_at(offset as u64, page));
+        let (slot, result) = read_slot(file, slot_index);
         let (mut slots, mut ids) = (self.slots.lock(), Vec::new());
         for (id, bytes) in decode_slot(&slot) {
             ids.extend((!slots.records.contains_key(&id)).then_some(id));
@@ -156,6 +185,7 @@ impl Journal {
     /// Whether a slot is free, and large enough for `content`.
     pub fn has_room_for(&self, content: &VerifiedPayload) -> bool {
         HEADER_BYTES + get_bytes(content).len() <= SLOT_BYTES
+            && self.is_synced()
             && !self.slots.lock().free_indexes.is_empty()
     }
 
@@ -210,6 +240,15 @@ impl Journal {
             slots.free_slot_if_empty(slot_index);
         }
     }
+}
+
+/// Also returns the error of the first unreadable page, at which the content ends.
+fn read_slot(file: &dyn DiskFile, slot_index: usize) -> (Vec<u8>, io::Result<()>) {
+    let mut slot = vec![0; SLOT_BYTES];
+    let offsets = (slot_index * SLOT_BYTES..).step_by(PAGE_BYTES);
+    let mut pages = offsets.zip(slot.chunks_mut(PAGE_BYTES));
+    let result = pages.try_for_each(|(offset, page)| file.read_exact_at(offset as u64, page));
+    (slot, result)
 }
 
 fn get_bytes(content: &VerifiedPayload) -> &[u8] {

@@ -175,8 +175,15 @@ impl PayloadFiles {
         self.journal.restore_file(disk)
     }
 
-    /// Reads the journal's unreadable slots until their error ends.
+    /// Syncs the journal, and then reads its unreadable slots, until those errors end.
     async fn reload_journal(files: Weak<Self>) {
+        while let Some(files) = files.upgrade().filter(|it| !it.journal.is_synced()) {
+            let runtime = files.runtime.clone();
+            let sync = move || files.journal.sync_file(&*files.runtime.disk);
+            if runtime.run_blocking(Priority::Background, sync).await.is_err() {
+                tokio::time::sleep(crate::OPEN_RETRY_INTERVAL).await;
+            }
+        }
         loop {
             tokio::time::sleep(JOURNAL_RELOAD_INTERVAL).await;
             let Some(files) = files.upgrade().filter(|it| it.journal.has_unreadable_slots()) else {
@@ -225,7 +232,8 @@ impl PayloadFiles {
     }
 
     pub fn get_durable_hash(&self, id: PayloadId) -> Option<Digest> {
-        let journaled_hash = self.journal.get_content(id).map(|content| content.hash);
+        let content = self.journal.is_synced().then(|| self.journal.get_content(id));
+        let journaled_hash = content.flatten().map(|content| content.hash);
         journaled_hash.or_else(|| self.entries.lock().get(&id)?.durable_hash)
     }
 

@@ -96,7 +96,7 @@ impl SpareFiles {
 }
 
 pub(crate) fn create_empty_directory(disk: &dyn Disk, directory: &Path) -> io::Result<()> {
-    disk.create_directory(directory)?;
+    disk.ensure_directory(directory)?;
     let names = disk.list_directory(directory)?;
     names.iter().try_for_each(|name| disk.remove_file_if_present(&directory.join(name)))
 }

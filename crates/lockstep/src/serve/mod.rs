@@ -24,7 +24,7 @@ use tokio::signal::unix::SignalKind;
 pub use config::NodeConfig;
 pub use options::{PEER_PORT_OFFSET, ServeOptions};
 
-use crate::data_directory::{INDEX_DIRECTORY_NAME, lock_data_directory};
+use crate::data_directory::{DataDirectoryLock, INDEX_DIRECTORY_NAME, lock_data_directory};
 use crate::signal::{listen_for_hangup, listen_for_termination};
 
 /// Cluster code has its own runtime, so that search load never delays Raft.
@@ -42,6 +42,20 @@ async fn open_engine(directory: &Path, options: EngineOptions) -> Result<Arc<Eng
                 tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
             }
             result => return Ok(Arc::new(result?)),
+        }
+    }
+}
+
+/// Waits while the disk is full or fails. SIGTERM has no handler yet, and so ends the wait.
+fn prepare_data_directory(path: &Path) -> Result<DataDirectoryLock> {
+    loop {
+        let lock = lock_data_directory(path);
+        match lock.and_then(|lock| disk_trust::move_forked_state(path).map(|()| lock)) {
+            Err(error) if error.downcast_ref().is_some_and(is_transient_error) => {
+                tracing::error!("{error:#}; retrying");
+                std::thread::sleep(OPEN_RETRY_INTERVAL);
+            }
+            result => return result,
         }
     }
 }
@@ -66,8 +80,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let _context = http_runtime.enter();
     let mut hangup = listen_for_hangup()?;
     // Background threads can write until the process exits, so only the exit releases the lock.
-    std::mem::forget(lock_data_directory(&cluster.data_directory)?);
-    disk_trust::move_forked_state(&cluster.data_directory)?;
+    std::mem::forget(prepare_data_directory(&cluster.data_directory)?);
     cluster.runtime_directory =
         disk_trust::prepare_runtime_directory(cluster.runtime_directory, &cluster.data_directory)?;
 

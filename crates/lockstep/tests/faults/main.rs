@@ -9,6 +9,7 @@ mod catalog;
 mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
+mod failing_start;
 mod interrupted_recovery;
 mod interrupted_uploads;
 mod load_balancer;

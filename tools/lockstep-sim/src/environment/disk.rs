@@ -62,8 +62,8 @@ struct FileData {
     content: Vec<u8>,
     durable_content: Vec<u8>,
     unsynced_changes: Vec<FileChange>,
-    /// The index of a page whose reads fail.
-    bad_page_index: Option<usize>,
+    /// The indexes of the pages whose reads fail.
+    bad_page_indexes: std::ops::Range<usize>,
 }
 
 impl FileData {
@@ -151,7 +151,12 @@ impl DiskImage {
     /// Makes one page of `path` unreadable, or with `None` readable again.
     #[cfg(test)]
     pub fn set_bad_page(&mut self, path: &str, page_index: Option<usize>) {
-        self.files.get_mut(&self.names[path]).expect("it has a name").bad_page_index = page_index;
+        self.set_bad_pages(path, page_index.map_or(0..0, |index| index..index + 1));
+    }
+
+    #[cfg(test)]
+    pub fn set_bad_pages(&mut self, path: &str, indexes: std::ops::Range<usize>) {
+        self.files.get_mut(&self.names[path]).expect("it has a name").bad_page_indexes = indexes;
     }
 
     /// Returns the path and the content of each file under `directory`, at any depth.
@@ -418,8 +423,8 @@ impl DiskFile for SimulatedFile {
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let image = self.disk.lock_image();
         let range = offset as usize..offset as usize + buffer.len();
-        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
-        if image.files[&self.inode].bad_page_index.is_some_and(|index| pages.contains(&index)) {
+        let mut pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        if pages.any(|index| image.files[&self.inode].bad_page_indexes.contains(&index)) {
             return Err(io::Error::other("simulated bad sector"));
         }
         let bytes = image.files[&self.inode].content.get(range).ok_or(ErrorKind::UnexpectedEof)?;
@@ -451,7 +456,7 @@ impl DiskFile for SimulatedFile {
 
     fn map_bytes(&self) -> io::Result<SharedBytes> {
         let file = &self.disk.lock_image().files[&self.inode];
-        assert!(file.bad_page_index.is_none(), "SIGBUS: a file with a bad sector is mapped");
+        assert!(file.bad_page_indexes.is_empty(), "SIGBUS: a file with a bad sector is mapped");
         Ok(Arc::new(file.content.clone()))
     }
 }

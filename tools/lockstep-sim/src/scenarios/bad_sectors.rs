@@ -167,16 +167,43 @@ fn start_waits_while_fsync_fails() {
     });
 }
 
-/// A known issue: the node waits until its stores are durable.
 #[test]
-#[should_panic(expected = "the node serves no request")]
 fn node_that_starts_while_fsync_fails_serves_requests() {
-    run_cluster(3, |simulation, _, followers| {
+    run_cluster(3, |simulation, leader, followers| {
+        let payload = simulation.retain_payload(leader, followers[1], SMALL_BODY_BYTES);
         simulation.kill_process(followers[0]);
         simulation.hosts[followers[0]].disk.set_sync_failure(true);
         simulation.hosts[followers[0]].resume_at = simulation.now;
         simulation.run_for_millis(30_000);
         assert!(simulation.hosts[followers[0]].get_node().is_some(), "the node serves no request");
+        let status = simulation.get_status(followers[0]);
+        assert!(status.storage_error.is_some());
+        assert_eq!(status.last_applied_task_uid, Some(1));
+
+        // What it could not sync counts in no majority.
+        assert!(!simulation.get_node(followers[0]).payloads().contains_payload(payload.id));
+        assert_eq!(simulation.find_leader(), None);
+        simulation.hosts[followers[0]].disk.set_sync_failure(false);
+        simulation.time_recovery();
+        assert_eq!(simulation.get_status(followers[0]).storage_error, None);
+    });
+}
+
+#[test]
+fn wholly_unreadable_store_is_replaced() {
+    run_cluster(3, |simulation, leader, followers| {
+        let damage_file = |simulation: &Simulation, path| {
+            simulation.hosts[followers[0]].disk.lock_image().set_bad_pages(path, 0..usize::MAX);
+        };
+        for path in STORE_PATHS {
+            damage_file(simulation, path);
+            assert_eq!(simulation.count_failed_members(leader), 0);
+            simulation.kill_process(followers[0]);
+            damage_file(simulation, path);
+            simulation.start_hosts(&followers[..1]);
+            simulation.wait_until(|simulation| simulation.is_fresh(followers[0]));
+            simulation.wait_for_voters(&ALL_HOSTS);
+        }
     });
 }
 

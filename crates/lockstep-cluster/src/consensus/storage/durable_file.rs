@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_runtime::{OpenMode, Priority, Runtime};
+use lockstep_runtime::{OpenMode, Priority, Runtime, is_transient_error};
 use lockstep_tasks::RecordChange;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -127,7 +127,10 @@ impl DurableFile {
                 Ok((content?, file.has_quarantined_file()))
             };
             match self.run_operation(operation).await {
-                Err(error) if is_disk_full(&error) => self.wait_for_retry(error).await,
+                // The first error has deleted the reserve file.
+                Err(error) if is_disk_full(&error) && self.get_error().is_none() => {
+                    self.wait_for_retry(error).await
+                }
                 Err(error @ StoreError::BadSector(offset)) if Some(offset) != lost_offset => {
                     bad_sector.take_if(|(previous_offset, _)| *previous_offset != offset);
                     bad_sector.get_or_insert((offset, Instant::now()));
@@ -139,6 +142,31 @@ impl DurableFile {
                         .map_err(|source| StartError::Store { path: self.path.clone(), source });
                 }
             }
+        }
+    }
+
+    /// Like [`Self::load_content`], but also succeeds if the file is readable and cannot be synced.
+    /// [`Self::get_error`] then reports that, until the next commit has rewritten the file.
+    pub async fn load_readable_content<T: Send + 'static>(
+        &self,
+        decode: impl Fn(&Records) -> Result<T, StoreError> + Copy + Send + 'static,
+    ) -> Result<(T, bool), StartError> {
+        match self.load_content(decode).await {
+            Err(StartError::Store { path, source: StoreError::Io(cause) })
+                if is_transient_error(&cause) =>
+            {
+                *self.error.lock() = Some(format!("cannot write {}: {cause}", path.display()));
+                let operation = move |file: &mut RecordFile| {
+                    // Only `load_content` may decide that the file is corrupt.
+                    let retry = io::Error::new(cause.kind(), cause.to_string());
+                    let content = decode(&file.read_unsynced_records(cause)?).or(Err(retry))?;
+                    Ok((content, file.has_quarantined_file()))
+                };
+                self.run_operation(operation)
+                    .await
+                    .map_err(|source| StartError::Store { path, source })
+            }
+            result => result,
         }
     }
 

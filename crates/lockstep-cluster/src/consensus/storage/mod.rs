@@ -80,6 +80,7 @@ pub fn raise_term(log: &mut Log, term: u64) {
 pub struct Stores {
     pub log: Arc<LogStore>,
     pub state: Arc<StateStore>,
+    was_synced_at_start: bool,
 }
 
 impl Stores {
@@ -91,8 +92,8 @@ impl Stores {
         has_other_data: bool,
     ) -> Result<Self, StartError> {
         let state_file = DurableFile::new(config, runtime, STATE_FILE);
-        let (state, has_corrupt_state) =
-            state_file.load_content(AppliedState::from_records).await?;
+        let (mut state, has_corrupt_state) =
+            state_file.load_readable_content(AppliedState::from_records).await?;
         if state.tasks.cluster_version() > config.max_cluster_version {
             return Err(StartError::Config(format!(
                 "the cluster has version {}, and this node supports versions up to {}",
@@ -112,7 +113,7 @@ impl Stores {
             log => Ok(log),
         };
         let log_file = DurableFile::new(config, runtime, LOG_FILE);
-        let (log, has_corrupt_log) = log_file.load_content(decode_log).await?;
+        let (log, has_corrupt_log) = log_file.load_readable_content(decode_log).await?;
         let has_new_identity = log.is_none();
         let mut log = log.unwrap_or_default();
         if has_new_identity {
@@ -146,14 +147,29 @@ impl Stores {
                 "the disk is older than what this node had confirmed before it restarted"
             );
         }
+        // Raft, which would apply the committed entries, does not start while a store is unsynced.
+        let is_synced = log_file.get_error().is_none() && state_file.get_error().is_none();
+        let committed_indexes = applied.next_index()..log.header.committed.next_index();
+        if !is_synced && !committed_indexes.is_empty() {
+            state.header.cluster_id = log.header.identity.cluster_id;
+            log.read_entries(committed_indexes).for_each(|entry| drop(state.apply_entry(entry)));
+        }
         let log = LogStore::new(log_file, log, marker.clone());
         if has_new_identity {
             // A new id has made no promise that it could forget.
             marker.mark_verified();
             log.commit_changes().await;
         }
-        let state = StateStore::new(runtime.clone(), state_file, state);
-        Ok(Self { log, state })
+        let state = StateStore::new(runtime.clone(), state_file, state, is_synced);
+        Ok(Self { log, state, was_synced_at_start: is_synced })
+    }
+
+    /// Waits until what [`Self::open`] has read is durable, as Raft assumes. Needs the writers.
+    pub async fn sync_initial_content(&self) {
+        if !self.was_synced_at_start {
+            self.log.sync_log().await;
+            self.state.sync_state().await;
+        }
     }
 
     /// Persists changes to both stores. Never returns.

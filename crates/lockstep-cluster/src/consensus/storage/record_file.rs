@@ -30,7 +30,7 @@ pub enum StoreError {
     Io(#[from] io::Error),
     #[error("the file is corrupt: {0}")]
     Corrupt(String),
-    /// Other pages of the file are readable, so the device as a whole works.
+    /// Other pages or files are readable, so the device as a whole works.
     #[error("the page at offset {0} is unreadable")]
     BadSector(u64),
     #[error(transparent)]
@@ -136,7 +136,7 @@ pub struct RecordFile {
     cache_bytes: usize,
     /// `None` before the first use and after an error, because redb then refuses all further work.
     database: Option<Database>,
-    /// Set by [`Self::verify_file`] until the file is replaced.
+    /// Why the file must be replaced before the next commit.
     damage: Option<String>,
 }
 
@@ -164,13 +164,27 @@ impl RecordFile {
         }
     }
 
+    /// Like [`Self::read_records`] for a file that cannot be written because of `cause`. The records
+    /// may not be durable, so every commit fails until the file is replaced.
+    pub fn read_unsynced_records(&mut self, cause: io::Error) -> Result<Records, StoreError> {
+        let read = catch_unwind(AssertUnwindSafe(|| {
+            read_verified_records(&open_database_copy(&*self.disk, &self.path)?)
+        }));
+        match read {
+            Ok(Ok((version, records))) if version == self.kind.format.current => {
+                self.damage = Some(format!("it could not be synced at startup: {cause}"));
+                Ok(records)
+            }
+            _ => Err(cause.into()),
+        }
+    }
+
     /// Opens the file on disk as the next start would, without changing it, and compares it with
     /// the open database. If it is damaged, every commit fails until the file is replaced.
     pub fn verify_file(&mut self) -> Result<(), StoreError> {
         let (disk, path) = (self.disk.clone(), self.path.clone());
         let result = self.use_database(|database| {
-            let backend = OverlayBackend::new(disk.open_file(&path, OpenMode::Read)?)?;
-            let copy = open_database(backend, VERIFICATION_CACHE_BYTES)?;
+            let copy = open_database_copy(&*disk, &path)?;
             match visit_verified_records(&copy, |_, _| {})? == read_summary(database)? {
                 true => Ok(()),
                 false => Err(StoreError::Corrupt("it lacks its last commit".to_owned())),
@@ -285,13 +299,22 @@ impl RecordFile {
         })
     }
 
-    /// Returns the offset of the first unreadable page, unless no page is readable.
+    /// Returns the offset of the first unreadable page, unless the whole device fails.
     fn find_bad_sector(&self) -> Option<u64> {
         let file = self.disk.open_file(&self.path, OpenMode::Read).ok()?;
         let offsets = (0..file.get_size().ok()? / PAGE_BYTES as u64).map(|i| i * PAGE_BYTES as u64);
         let is_readable = |offset| file.read_exact_at(offset, &mut [0; PAGE_BYTES]).is_ok();
         let bad_offset = offsets.clone().find(|offset| !is_readable(*offset))?;
-        offsets.rev().any(is_readable).then_some(bad_offset)
+        (offsets.rev().any(is_readable) || self.has_readable_neighbor()).then_some(bad_offset)
+    }
+
+    /// Whether a file at the top of the data directory is readable.
+    fn has_readable_neighbor(&self) -> bool {
+        let Some(directory) = self.get_directory().parent() else { return false };
+        self.disk.list_directory(directory).unwrap_or_default().iter().any(|name| {
+            let file = self.disk.open_file(&directory.join(name), OpenMode::Read);
+            file.and_then(|file| file.read_exact_at(0, &mut [0])).is_ok()
+        })
     }
 
     fn open_existing_database(&self) -> Result<Database, StoreError> {
@@ -317,6 +340,14 @@ fn open_database(backend: impl StorageBackend, cache_bytes: usize) -> Result<Dat
         .set_check_integrity_on_open(true)
         .create_with_backend(backend)
         .map_err(classify_error)
+}
+
+/// Opens the file at `path` without changing it.
+fn open_database_copy(disk: &dyn Disk, path: &Path) -> Result<Database, StoreError> {
+    open_database(
+        OverlayBackend::new(disk.open_file(path, OpenMode::Read)?)?,
+        VERIFICATION_CACHE_BYTES,
+    )
 }
 
 fn compute_checksum(key: &[u8], value: &[u8]) -> u64 {

@@ -128,13 +128,19 @@ pub struct StateStore {
 }
 
 impl StateStore {
-    pub(super) fn new(runtime: Runtime, file: DurableFile, state: AppliedState) -> Arc<Self> {
+    pub(super) fn new(
+        runtime: Runtime,
+        file: DurableFile,
+        state: AppliedState,
+        is_synced: bool,
+    ) -> Arc<Self> {
+        let synced = if is_synced { state.header.meta.clone() } else { SnapshotMeta::default() };
         Arc::new(Self {
             file,
             runtime,
             applied: watch::Sender::new(state.get_position()),
             api_key_revision: state.tasks.api_key_revision().into(),
-            synced: watch::Sender::new(state.header.meta.clone()),
+            synced: watch::Sender::new(synced),
             state: Arc::new(StateLock::new(state)),
             sync_requested: Notify::new(),
             last_export: Mutex::default(),
@@ -223,7 +229,9 @@ impl StateStore {
                 .await
                 .unwrap_or_default();
             let _file_guard = self.last_export.lock().await;
-            if self.read_state(|state| state.header.meta.last_log_id) == self.get_synced_log_id() {
+            if self.read_state(|state| state.header.meta.last_log_id) == self.get_synced_log_id()
+                && self.file.get_error().is_none()
+            {
                 continue;
             }
             let state = self.state.clone();
