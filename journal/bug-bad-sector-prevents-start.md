@@ -14,6 +14,10 @@ node then rewrites the file from memory. A starting node quarantines it once the
 failed for 20 s, and [only while its peers have a leader](bug-read-error-discards-all-logs.md).
 An unreadable `FORMAT_VERSION` counts as damaged.
 
+A store without any readable page counted as a failure of the whole device, and was never replaced. It now
+counts as a bad sector if a file at the top of the data directory is readable
+(`wholly_unreadable_store_is_replaced`).
+
 **Rejected.** Treating a read error as corruption at once. A short error on all nodes would then
 discard every log, or every copy of a journal record.
 

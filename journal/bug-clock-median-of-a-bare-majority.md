@@ -12,9 +12,13 @@ half or more.
 every right clock. A clock that is behind the log's newest timestamp is known to be wrong, and is skipped.
 With a sample of every voter nothing changes.
 
-**Limit.** One slow clock among three running voters of five looks the same as two fast ones. If it is not
-behind the log, timestamps follow it until another voter answers, and are then right again.
-`one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority` is expected to fail.
+**One slow clock** among three running voters of five has the same samples as two fast ones, and
+timestamps followed it unless it was behind the log. Each node now stores the cluster time with its boot
+time in `--runtime-dir`, once a second, and also skips a clock that is behind that time plus 90% of the time since.
+A reboot erases the record, but a bare majority then accepts no write without `trust-disk`. The test is
+`one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority`.
+
+**Limit.** A clock that is slow by less than 2 s plus a tenth of the outage is not recognized.
 
 **Tests.** `two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp` and
 `clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`. For API keys:

@@ -122,6 +122,8 @@ pub(crate) struct ClusterClock {
     drifted_at: Mutex<Option<Duration>>,
     /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
     logged_time: AtomicU64,
+    /// An earlier cluster time with its local boot time, possibly from an earlier process.
+    known_time: Mutex<Option<(TimestampMicros, Duration)>>,
 }
 
 impl ClusterClock {
@@ -138,6 +140,7 @@ impl ClusterClock {
             replaced_samples: Mutex::default(),
             drifted_at: Mutex::default(),
             logged_time,
+            known_time: Mutex::default(),
         });
         let service = this.clone();
         this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
@@ -171,11 +174,25 @@ impl ClusterClock {
         let last_index = times.len() - 1;
         let first_index = last_index.saturating_sub(minority).min(last_index / 2);
         let candidates = &times[first_index..=minority.clamp(first_index, last_index)];
-        // A clock that is behind the log is one of the wrong minority.
-        let min_time =
-            self.logged_time.load(Relaxed).saturating_sub(2 * MAX_OWN_CLOCK_ERROR_MICROS);
-        let time = candidates.iter().find(|time| **time >= min_time).unwrap_or(&candidates[0]);
+        // A clock that is behind the known time or the log is one of the wrong minority.
+        let find_time = |min_time| {
+            candidates.iter().find(|time| **time + 2 * MAX_OWN_CLOCK_ERROR_MICROS >= min_time)
+        };
+        let logged_time = self.logged_time.load(Relaxed);
+        let time = self.extrapolate_known_time().and_then(|time| find_time(time.max(logged_time)));
+        let time = time.or_else(|| find_time(logged_time)).unwrap_or(&candidates[0]);
         prefer_own_time(own_time, *time)
+    }
+
+    pub fn set_known_time(&self, known_time: Option<(TimestampMicros, Duration)>) {
+        *self.known_time.lock() = known_time;
+    }
+
+    /// A lower bound of the cluster time that depends on no wall clock.
+    fn extrapolate_known_time(&self) -> Option<TimestampMicros> {
+        let (time, known_at) = (*self.known_time.lock())?;
+        let elapsed = self.clock.get_boot_time().checked_sub(known_at)?;
+        Some(time + (elapsed - elapsed / CLOCK_RATE_ERROR_DIVISOR).as_micros() as u64)
     }
 
     /// The median of this node and the sampled voters, for a decision that the log does not keep.

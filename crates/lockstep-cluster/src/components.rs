@@ -10,6 +10,7 @@ use crate::ClusterConfig;
 use crate::apply::{Applier, ApplyHistory, Checkpointer, DigestVerifier, Preparer, ResultExchange};
 use crate::background_tasks::BackgroundTasks;
 use crate::clock::ClusterClock;
+use crate::clock_record::run_clock_record;
 use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
@@ -101,6 +102,7 @@ impl ReplicaComponents {
         inspector.register_service();
 
         let tasks = BackgroundTasks::default();
+        tasks.spawn_task(run_clock_record(context.clone(), config.runtime_directory.clone()));
         tasks.spawn_task(context.clock.clone().run_sampler());
         tasks.spawn_task(applier.clone().run());
         tasks.spawn_task(verifier.run());

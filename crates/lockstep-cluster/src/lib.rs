@@ -8,6 +8,7 @@ mod background_tasks;
 pub mod backup;
 mod boot_record;
 mod clock;
+mod clock_record;
 mod components;
 mod config;
 pub mod consensus;

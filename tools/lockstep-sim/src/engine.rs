@@ -275,7 +275,11 @@ impl IndexEngine for ModelEngine {
             result => result?,
         };
         // The previous process may have crashed between renaming the manifest and syncing that.
-        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        // Like the real engine, it loads its checkpoint while fsync fails.
+        let result = self.disk.sync_directory(Path::new(INDEX_DIRECTORY));
+        if self.disk.lock_image().get_durable_content(MANIFEST_PATH) != Some(&manifest[..]) {
+            result?;
+        }
         let checkpoint = self.track_checkpoint(decode_manifest(&manifest)?);
         self.state.lock().committed = Some(checkpoint.clone());
         self.reset_version(self.read_version(&checkpoint)?);

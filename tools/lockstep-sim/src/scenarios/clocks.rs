@@ -44,11 +44,13 @@ fn clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority() {
     });
 }
 
-/// The samples are those of one right clock and two fast ones.
+/// The samples are those of one right clock and two fast ones, so only the boot clock can decide.
 #[test]
-#[should_panic(expected = ", expected")]
 fn one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority() {
     run_scenario(|simulation, _, _| assert_timestamp_is_right(simulation, &[0, 0, -8_000_000]));
+    run_scenario(|simulation, _, _| {
+        assert_timestamp_is_right(simulation, &[0, 8_000_000, 8_000_000])
+    });
 }
 
 #[test]
