@@ -41,6 +41,9 @@ pub struct Host {
     pub has_latent_log_damage: bool,
     /// The fault with which the index of the next process starts.
     pub index_fault: Option<IndexFault>,
+    /// Whether the next process starts with stalled batches.
+    #[cfg(test)]
+    pub has_stalled_batches: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +93,8 @@ impl Host {
             was_damaged: false,
             has_latent_log_damage: false,
             index_fault: None,
+            #[cfg(test)]
+            has_stalled_batches: false,
         }
     }
 
@@ -191,6 +196,8 @@ impl Host {
             tokio,
         };
         process.engine.set_index_fault(self.index_fault);
+        #[cfg(test)]
+        process.engine.set_batches_stalled(self.has_stalled_batches);
         let runtime = Runtime {
             clock: self.clock.clone(),
             random: Arc::new(random.clone()),

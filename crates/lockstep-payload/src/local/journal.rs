@@ -113,15 +113,17 @@ impl Journal {
         file.rewrite_and_sync()?;
         disk.sync_directory(self.path.parent().expect("`open` has checked it"))?;
         // A record that never reached the device may have left the page cache since it was loaded.
-        let slot_indexes = Vec::from_iter(self.slots.lock().record_counts.keys().copied());
-        let mut stored_ids = BTreeSet::new();
-        for slot_index in slot_indexes {
-            let (slot, result) = read_slot(&*file, slot_index);
-            stored_ids.extend(decode_slot(&slot).map(|(id, _)| id));
-            self.slots.lock().unreadable_indexes.extend(result.is_err().then_some(slot_index));
+        let mut ids_by_slot = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, (slot_index, _)) in &self.slots.lock().records {
+            ids_by_slot.entry(*slot_index).or_default().insert(*id);
         }
-        for (id, _) in self.list_records().into_iter().filter(|(id, _)| !stored_ids.contains(id)) {
-            self.remove_record(id);
+        for (slot_index, ids) in ids_by_slot {
+            let (slot, result) = read_slot(&*file, slot_index);
+            let missing_ids = &ids - &decode_slot(&slot).map(|(id, _)| id).collect();
+            if !missing_ids.is_empty() {
+                result?;
+                missing_ids.into_iter().for_each(|id| self.remove_record(id));
+            }
         }
         self.slots.lock().is_synced = true;
         Ok(())

@@ -67,7 +67,7 @@ fn marker_reveals_an_old_image_and_trust_is_refused() {
         let image = simulation.save_image(followers[1]);
         followers[2..].iter().for_each(|index| simulation.kill_process(*index));
         simulation.time_completion(leader);
-        (0..HOST_COUNT).for_each(|index| simulation.kill_process(index));
+        simulation.kill_all_processes();
         simulation.replace_disk(followers[1], image);
         simulation.start_hosts(&followers[1..]);
         assert!(!simulation.is_verified(followers[1]) && simulation.is_verified(followers[2]));

@@ -111,9 +111,8 @@ impl Simulation {
     }
 
     fn start_without_batches(&mut self, index: usize) {
-        self.hosts[index].resume_at = self.now;
-        self.wait_until(|simulation| simulation.hosts[index].process.is_some());
-        self.get_process(index).engine.set_batches_stalled(true);
+        self.hosts[index].has_stalled_batches = true;
+        self.start_hosts(&[index]);
         self.run_for_millis(1000);
     }
 

@@ -160,6 +160,12 @@ impl Simulation {
         self.hosts[index].stop_process(self.now, outage, &self.random);
     }
 
+    /// Also waits until their last messages are lost, which would reveal a rollback to the next process.
+    pub(super) fn kill_all_processes(&mut self) {
+        (0..self.hosts.len()).for_each(|index| self.kill_process(index));
+        self.run_for_millis(50);
+    }
+
     pub(super) fn is_verified(&self, index: usize) -> bool {
         self.get_status(index).quorum.is_verified
     }
@@ -206,7 +212,7 @@ impl Simulation {
         let images: Vec<_> = rolled_back.iter().map(|index| self.save_image(*index)).collect();
         lagging.iter().for_each(|index| self.kill_process(*index));
         self.time_completion(leader);
-        (0..self.hosts.len()).for_each(|index| self.kill_process(index));
+        self.kill_all_processes();
         rolled_back.iter().zip(images).for_each(|(index, image)| self.restore_image(*index, image));
     }
 
