@@ -300,7 +300,7 @@ impl Consensus {
     }
 
     /// Returns the error on which a write to one of the stores is being retried.
-    pub(crate) fn get_storage_error(&self) -> Option<String> {
+    pub fn get_storage_error(&self) -> Option<String> {
         self.context.stores.get_error()
     }
 

@@ -51,6 +51,7 @@ pub(crate) struct PayloadFiles {
     pub journal: Journal,
     journal_queue: mpsc::Sender<QueuedRecord>,
     journal_residence: Duration,
+    eviction_lock: tokio::sync::Mutex<()>,
     /// The content of small payloads whose write is in progress, so that reads need not wait.
     pub pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
     /// The last holder of a lock removes it.
@@ -123,6 +124,7 @@ impl PayloadFiles {
             reserve_bytes,
             checkpoint_bytes: AtomicU64::new(0),
             journal_residence: config.journal_residence,
+            eviction_lock: Default::default(),
             pending_writes: Mutex::default(),
             locks: Mutex::default(),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
@@ -294,6 +296,12 @@ impl PayloadFiles {
     pub async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
         loop {
             tokio::time::sleep(self.journal_residence).await;
+            // Each move takes two fsyncs, and a commit of the log queues behind all that are pending.
+            let _eviction_guard = match self.journal.get_content(id) {
+                None => return,
+                Some(_) if self.journal.is_half_full() => None,
+                Some(_) => Some(self.eviction_lock.lock().await),
+            };
             let lock = self.lock_file(id).await;
             let Some(content) = self.journal.get_content(id) else { return };
             let _permit = self.write_permits.acquire().await;

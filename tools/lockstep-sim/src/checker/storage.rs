@@ -143,9 +143,12 @@ pub(super) fn check_deletions(
         let is_retained = checker.storage.is_retained(registration);
         assert!(!is_retained, "I8: payload {id} is deleted above the retention floor");
         let log = node.consensus().get_log_status();
+        // A node that could not sync its stores at its start reports no synced index.
+        let has_storage_error = node.consensus().get_storage_error().is_some();
+        let synced_index = log.synced_index.or(log.purged_index.filter(|_| has_storage_error));
         assert!(
             host.was_damaged
-                || log.purged_index.min(log.synced_index) >= Some(registration.min_log_index),
+                || log.purged_index.min(synced_index) >= Some(registration.min_log_index),
             "I8: payload {id} is deleted before the state sync and the log truncation: {log:?}"
         );
     }
