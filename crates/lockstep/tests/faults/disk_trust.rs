@@ -35,6 +35,8 @@ async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
         Ok(())
     })
     .await?;
+    // A node answers its peers before it accepts HTTP connections.
+    wait_for_status_field(&cluster, rolled_back, "/quorum").await?;
     let url = cluster.get_client(rolled_back).url;
     cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
     cluster.wait_for_leader_among(&[rolled_back, lagging]).await?;
