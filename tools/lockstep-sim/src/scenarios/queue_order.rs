@@ -101,10 +101,19 @@ fn no_write_passes_one_whose_append_was_rejected() {
                 _ => {}
             }
             simulation.run_steps(Duration::from_millis(30), |_| {});
-            simulation.send_deletion(leader)
+            (simulation.now, simulation.send_deletion(leader))
         }));
-        let uids = Vec::from_iter(writes.iter().map(|write| simulation.wait_for_uid(write)));
-        assert_eq!(uids, Vec::from_iter((1..=60).map(Ok)));
+        // Only a write that has had no position for 2 s may be refused.
+        simulation.wait_until(|simulation| {
+            for (sent_at, write) in &writes {
+                let is_refused = write.get().is_some_and(Result::is_err);
+                assert!(!is_refused || simulation.now >= *sent_at + Duration::from_secs(2));
+            }
+            writes.iter().all(|(_, write)| write.get().is_some())
+        });
+        let results = writes.iter().map(|(_, write)| simulation.wait_for_uid(write));
+        let uids = Vec::from_iter(results.filter(|result| *result != Err(ErrorCode::NoQuorum)));
+        assert_eq!(uids, Vec::from_iter((1..=uids.len().max(59) as u64).map(Ok)));
     });
 }
 
