@@ -16,8 +16,9 @@ use lockstep_types::{
 use super::BackupError;
 use super::catalog::BackupCatalog;
 use super::format::{ApiKeys, Generation, to_file};
+use super::founding_check::check_old_founders;
 use super::timeline::Timeline;
-use crate::consensus::{found_cluster, load_task_state};
+use crate::consensus::{decode_members, found_cluster, load_task_state};
 use crate::replica::{DigestCheck, verify_position};
 use crate::{ClusterConfig, StartError};
 
@@ -93,6 +94,17 @@ impl RestorePlan {
             state.replace_api_keys(keys);
         }
         Ok(Self { catalog, timeline, state })
+    }
+
+    /// Fails if the old founders would not find a cluster that the node of `config` restores.
+    pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<(), BackupError> {
+        let manifest = &self.timeline.generation.manifest;
+        let bytes = self.catalog.directory.read_file(manifest.task_state)?;
+        let members =
+            decode_members((*bytes).as_ref(), manifest.task_store_version).map_err(|error| {
+                BackupError::Unusable(format!("cannot decode the members: {error}"))
+            })?;
+        check_old_founders(config, &members)
     }
 
     /// The size of the generation's files.
@@ -175,14 +187,21 @@ impl StoppedNode {
         self.found_from_state(state, position, &payloads, next_task_uid).await
     }
 
-    /// Founds a cluster from this node's own log, checkpoint and payloads.
-    pub async fn recover_cluster(&self) -> Result<RecoveryReport, BackupError> {
-        let mut state = load_task_state(&self.config, &self.runtime).await?;
+    /// Founds a cluster from this node's own log, checkpoint and payloads. `others_use_join` means
+    /// that the flags of the old members have changed, so that they join this node.
+    pub async fn recover_cluster(
+        &self,
+        others_use_join: bool,
+    ) -> Result<RecoveryReport, BackupError> {
+        let (old_members, mut state) = load_task_state(&self.config, &self.runtime).await?;
         if state.last_task_uid().is_none() {
             let path = self.config.data_directory.display();
             return Err(BackupError::Unusable(format!("the data directory {path} holds no task")));
         }
         self.config.validate().map_err(StartError::Config)?;
+        if !others_use_join {
+            check_old_founders(&self.config, &old_members)?;
+        }
         let position = self.engine.load_committed_state()?;
         // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
         let unlisted_task_uids = position

@@ -9,12 +9,13 @@
 //! | `format`, `migration`, `repetition` | What nodes send and directories hold |
 //! | `source`, `pins`, `index_replay` | A running node |
 //! | `directory`, `catalog`, `timeline` | A backup directory |
-//! | `founding` | A stopped node |
+//! | `founding`, `founding_check` | A stopped node |
 
 mod catalog;
 mod directory;
 mod format;
 mod founding;
+mod founding_check;
 mod index_replay;
 mod migration;
 mod pins;

@@ -29,7 +29,7 @@ pub(crate) use leadership::MembershipChange;
 pub use monitor::QuorumStatus;
 pub(crate) use startup::open_consensus;
 pub use storage::{
-    FORK_DIRECTORY_PREFIX, StartError, StoreError, complete_founding, decode_task_state,
-    found_cluster, load_task_state,
+    FORK_DIRECTORY_PREFIX, StartError, StoreError, complete_founding, decode_members,
+    decode_task_state, found_cluster, load_task_state,
 };
 pub use view::{ClusterView, LogStatus, Member, Role};

@@ -24,6 +24,10 @@ pub struct RecoveryOptions {
     /// since the last recovered task]
     #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u64).range(..1 << 52))]
     next_task_uid: Option<u64>,
+    /// Confirm that the `serve` command of every other node has `--join` with this node's address.
+    /// Required on a node that the founders do not list in `--peers`
+    #[arg(long)]
+    others_use_join: bool,
     #[command(flatten)]
     node: ServeOptions,
 }
@@ -67,6 +71,9 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let _lock = lock_for_reading(&backup_directory)?;
     let plan =
         RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
+    if !recovery.others_use_join {
+        plan.check_old_founders(&config.cluster)?;
+    }
     let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(config, recovery.next_task_uid, begin_restore)?;
     let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
@@ -87,7 +94,7 @@ pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
         data_directory.display()
     );
     let node = open_stopped_node(config, options.next_task_uid, lock_data_directory)?;
-    print_report(&node.recover_cluster().await?);
+    print_report(&node.recover_cluster(options.others_use_join).await?);
     inherit_directory_owner(data_directory)
 }
 
@@ -128,6 +135,7 @@ fn print_report(report: &RecoveryReport) {
     println!("Tasks from {} on may have been lost. The next task gets uid {}.", gap.start, gap.end);
     println!(
         "Stop every other node and empty its data directory. Then start this node with \
-         `lockstep serve`, and the others after it."
+         `lockstep serve`, and the others after it. A node with `--join` needs the address of a \
+         node that already runs."
     );
 }

@@ -218,3 +218,33 @@ async fn restored_cluster_survives_its_founder_once_it_shows_three_voters() -> R
     let write_part = async || client.run_task(Method::POST, DOCUMENTS_PATH, &parts).await;
     wait_until("a write succeeds", write_part).await.map(drop)
 }
+
+#[tokio::test]
+async fn recovery_on_a_joined_node_is_refused_until_the_others_use_join() -> Result<()> {
+    for is_restore in [false, true] {
+        let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+        let survivor = cluster.join_node(0, &[])?;
+        cluster.wait_until_all_vote().await?;
+        let (client, path) = (cluster.get_client(survivor), get_backup_path(&cluster));
+        client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..10)).await?;
+        cluster.verify_convergence().await?;
+        cluster.run_command(&["backup", &path, "--url", &client.url]).await?;
+        cluster.kill_nodes(&cluster.list_nodes());
+        (0..3 + usize::from(is_restore)).try_for_each(|node| cluster.wipe_disk(node))?;
+
+        let join_flag = format!("--join={}", cluster.get_peer_address(0));
+        let mut command =
+            if is_restore { vec!["restore", &path] } else { vec!["cluster", "recover"] };
+        command.push(&join_flag);
+        let error = run_on_data_directory(&cluster, survivor, &command).await.unwrap_err();
+        let address = cluster.get_peer_address(survivor).to_string();
+        assert!(error.to_string().contains(&format!("add `--join {address}`")), "{error}");
+
+        (0..3).for_each(|node| cluster.add_arguments(node, &["--join", &address]));
+        command.push("--others-use-join");
+        let output = run_on_data_directory(&cluster, survivor, &command).await?;
+        cluster.start_node(survivor)?;
+        verify_new_cluster(&mut cluster, survivor, &output).await?;
+    }
+    Ok(())
+}

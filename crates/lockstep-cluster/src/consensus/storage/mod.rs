@@ -314,21 +314,36 @@ pub fn decode_task_state(
     bytes: &[u8],
     version: u32,
 ) -> Result<(Option<ClusterId>, LogPosition, TaskState), StoreError> {
+    let AppliedState { header, tasks, .. } =
+        AppliedState::from_records(&decode_records(bytes, version)?)?;
+    Ok((header.cluster_id, header.meta.last_log_id.map(to_position).unwrap_or_default(), tasks))
+}
+
+/// Like [`decode_task_state`], for the members of the exporting cluster.
+pub fn decode_members(bytes: &[u8], version: u32) -> Result<Vec<Member>, StoreError> {
+    Ok(list_members(&AppliedState::from_records(&decode_records(bytes, version)?)?))
+}
+
+fn list_members(state: &AppliedState) -> Vec<Member> {
+    state.header.meta.last_membership.nodes().map(|(_, member)| member.clone()).collect()
+}
+
+fn decode_records(bytes: &[u8], version: u32) -> Result<Records, StoreError> {
     let mut records = Records(bytes.to_vec().into());
     match version {
         1 => records = migration::migrate_state(&records)?,
         _ => TASK_STORE.check_version(version)?,
     }
-    let AppliedState { header, tasks, .. } = AppliedState::from_records(&records)?;
-    Ok((header.cluster_id, header.meta.last_log_id.map(to_position).unwrap_or_default(), tasks))
+    Ok(records)
 }
 
 /// Returns the task state of a stopped node after its whole log, for disaster recovery. That
 /// includes entries which the node does not know to be committed: they may have been acknowledged.
+/// Also returns the members.
 pub async fn load_task_state(
     config: &ClusterConfig,
     runtime: &Runtime,
-) -> Result<TaskState, StartError> {
+) -> Result<(Vec<Member>, TaskState), StartError> {
     let state_file = DurableFile::new(config, runtime, STATE_FILE);
     let (mut state, _) = state_file.load_content(AppliedState::from_records).await?;
     state_file.close().await;
@@ -351,7 +366,7 @@ pub async fn load_task_state(
         }
         state.apply_entry(entry);
     }
-    Ok(state.tasks)
+    Ok((list_members(&state), state.tasks))
 }
 
 /// Replaces the stores of a stopped node, so that it starts as the only voter of a new cluster

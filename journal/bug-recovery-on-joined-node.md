@@ -1,0 +1,23 @@
+# A recovery on a joined node left the founders to form a second cluster
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** Three founders had grown to five voters. After `restore` or `cluster recover` on a joined
+node, the others were started with their usual commands, as documented. Four nodes formed an empty
+cluster, acknowledged uids 0 and 1 again, and answered `minTaskUid=1` without the recovered parts.
+
+**Cause.** Empty founders ask only the nodes in their `--peers`, which do not include a joined node.
+
+**Fix.** Both commands read the old membership, from the generation or from the survivor's log. They
+refuse if it has founders that do not list the node, and of which none uses `--join`. The error names
+the founders, and the `--join` that the other nodes need. `--others-use-join` confirms that change,
+which the command cannot observe. A node with a new `--peers` list and no `--join` is not refused, so a
+test restore and the recovery of a forked history work as before.
+
+**Rejected.** Letting the recovered node announce itself to the old addresses: the founders form a
+cluster within 50 ms, and also during a partition.
+
+**Tests.** `recovery_on_a_joined_node_is_refused_until_the_others_use_join` and
+`only_a_node_that_the_founders_do_not_list_is_refused`.
+
+**Cost.** One more step on a joined node. `restore` knows the flags as of its generation, not later ones.
