@@ -13,8 +13,8 @@ use lockstep_types::{
 };
 use serde_json::Value;
 
-use super::decision::has_overlapping_keys;
-use super::editor::create_case_error;
+use super::decision::has_dotted_key;
+use super::editor::{Shadowing, create_case_error};
 use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
 use super::indexes::create_primary_key_conflict;
@@ -144,8 +144,12 @@ impl DocumentChange {
         !self.has_version_2_filter
     }
 
-    pub(super) fn differs_in_version_2(&self) -> bool {
-        self.get_upload().is_some_and(Upload::has_overlapping_updates)
+    pub(super) fn get_shadowing(&self) -> Shadowing {
+        if self.has_version_2_filter { Shadowing::Version2 } else { Shadowing::ObjectsAndArrays }
+    }
+
+    pub(super) fn differs_in_version_2(&self, index: Option<&IndexView>) -> bool {
+        self.get_upload().is_some_and(|upload| upload.may_update_dotted_keys(index))
             || self
                 .get_upload()
                 .is_some_and(|upload| upload.payload.documents.differs_in_version_2())
@@ -388,9 +392,12 @@ impl DocumentChange {
 }
 
 impl Upload {
-    fn has_overlapping_updates(&self) -> bool {
+    fn may_update_dotted_keys(&self, index: Option<&IndexView>) -> bool {
+        let has_stored_keys = index.is_some_and(has_dotted_fields);
         let check_document = |is_found: &mut bool, _, document: &str| {
-            *is_found |= has_overlapping_keys(document);
+            *is_found |= has_dotted_key(document)
+                || has_stored_keys
+                    && iterate_fields(document).any(|it| it.value.starts_with(['{', '[']));
             Ok(())
         };
         self.method == WriteMethod::Update
@@ -428,6 +435,11 @@ impl Upload {
             DocumentFormat::Json | DocumentFormat::Ndjson => Ok(()),
         }
     }
+}
+
+/// Whether some document of `index` has a top-level key with a dot.
+pub(super) fn has_dotted_fields(index: &IndexView) -> bool {
+    index.field_distribution().keys().any(|name| name.contains('.'))
 }
 
 /// Fails if a column of a CSV `row` is new, and the index or its filters know it in another case.

@@ -2,10 +2,11 @@
 
 use std::cell::LazyCell;
 
+use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode};
 use smallvec::SmallVec;
 
-use super::editor::{DocumentEditor, FieldChange};
+use super::editor::{DocumentEditor, FieldChange, Shadowing};
 use super::filter_floors::{FilterFloors, PendingState};
 use super::past_state::PastState;
 use super::version_order::{VersionedDocument, create_order_error};
@@ -81,6 +82,7 @@ pub(super) struct WriteRules<'a> {
     /// `false` promises that no stored document has a top-level key with a dot.
     pub has_dotted_keys: bool,
     pub merges_new_documents: bool,
+    pub shadowing: Shadowing,
     pub versions: Option<VersionRules<'a>>,
     pub filter_floors: &'a FilterFloors,
 }
@@ -361,7 +363,10 @@ impl WriteRules<'_> {
         version: WriteVersion,
     ) -> (bool, bool) {
         let mut is_outdated = false;
-        editor.replace_fields(document, version, |key| is_outdated |= self.is_content(key));
+        let shadowing = if self.keeps_history() { self.shadowing } else { Shadowing::Version2 };
+        editor.replace_fields(document, version, shadowing, |key| {
+            is_outdated |= self.is_content(key)
+        });
         (editor.iterate_versions().any(|stored| stored == version), is_outdated)
     }
 
@@ -375,12 +380,29 @@ impl WriteRules<'_> {
     ) -> Result<(bool, bool), ApiError> {
         let (mut is_applied, mut is_outdated) = (false, false);
         // A dotted key changes the object that the same update may set.
-        let fields = SmallVec::<[RawField; 8]>::from_iter(iterate_fields(update));
+        let mut fields = SmallVec::<[RawField; 8]>::from_iter(iterate_fields(update));
+        let parents = fields.iter().flat_map(|field| iterate_parent_paths(field.key));
+        let is_version_2 = self.shadowing == Shadowing::Version2;
+        let parents = foldhash::HashSet::from_iter(parents.filter(|_| !is_version_2));
+        fields.sort_by_key(|RawField { key, value }| {
+            let is_parent = value.starts_with('{') && key.contains('.') && parents.contains(key);
+            if is_parent { key.len() } else { usize::MAX }
+        });
+        let counts_by_lowercase =
+            LazyCell::new(|| fields.iter().counts_by(|it| it.key.to_lowercase()));
         let keys = LazyCell::new(|| foldhash::HashSet::from_iter(fields.iter().map(|it| it.key)));
         for is_dotted in [false, true] {
             for &field in fields.iter().filter(|field| field.key.contains('.') == is_dotted) {
                 editor.check_key_case(field.key, |key| keys.contains(key))?;
-                if editor.set_field(field, version, &mut on_change)? {
+                if is_dotted && !is_version_2 {
+                    editor.check_path_case(field.key, |path| {
+                        keys.contains(path) || counts_by_lowercase[&field.key.to_lowercase()] > 1
+                    })?;
+                }
+                // A dotted key cannot enter an array, so it stays beside that of its own update.
+                let shadowing =
+                    if parents.contains(field.key) { Shadowing::Objects } else { self.shadowing };
+                if editor.set_field(field, version, shadowing, &mut on_change)? {
                     is_applied = true;
                 } else {
                     is_outdated |= self.is_content(field.key);
@@ -438,7 +460,7 @@ impl WriteRules<'_> {
     }
 }
 
-fn has_dotted_key(document: &str) -> bool {
+pub(super) fn has_dotted_key(document: &str) -> bool {
     iterate_fields(document).any(|field| field.key.contains('.'))
 }
 

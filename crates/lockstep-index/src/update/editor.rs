@@ -1,13 +1,16 @@
 //! A document under modification, whose top-level fields have versions.
 
+mod key_index;
+
 use std::borrow::Cow;
 use std::collections::HashMap;
 
 use indexmap::IndexMap;
 use lockstep_types::{ApiError, ErrorCode};
 
+use self::key_index::KeyIndex;
 use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, WriteVersion};
-use crate::{RawField, iterate_fields, iterate_parent_paths};
+use crate::{RawField, iterate_fields, iterate_members, iterate_parent_paths};
 
 /// By escaped key.
 type Fields<'a> = IndexMap<&'a str, Field<'a>, foldhash::fast::RandomState>;
@@ -15,7 +18,7 @@ type Fields<'a> = IndexMap<&'a str, Field<'a>, foldhash::fast::RandomState>;
 /// An object is parsed only when an update enters it.
 enum Node<'a> {
     Json(&'a str),
-    Object(Box<Fields<'a>>),
+    Object(Box<Fields<'a>>, Box<KeyIndex<'a>>),
     Removed,
 }
 
@@ -23,6 +26,18 @@ pub(super) struct Field<'a> {
     node: Node<'a>,
     /// Unused below the top level.
     pub version: WriteVersion,
+}
+
+/// Which stored keys such as `price.net` a new value of `price` removes. Other values than those
+/// named here remove none, because a flat table can have both columns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shadowing {
+    /// An object removes the top-level keys whose paths it has.
+    Version2,
+    /// An object removes all.
+    Objects,
+    /// An array also removes those whose paths it has.
+    ObjectsAndArrays,
 }
 
 /// One member of an update, before it is applied.
@@ -41,7 +56,7 @@ impl<'a> Field<'a> {
         match &self.node {
             Node::Json(json) => Cow::Borrowed(json),
             Node::Removed => Cow::Borrowed("null"),
-            Node::Object(fields) => {
+            Node::Object(fields, _) => {
                 let mut json = String::new();
                 write_fields(fields, &mut json);
                 Cow::Owned(json)
@@ -62,7 +77,7 @@ impl<'a> Field<'a> {
         match &self.node {
             Node::Json(json) => limit.checked_sub(json.len()),
             Node::Removed => Some(limit),
-            Node::Object(fields) => fields.iter().try_fold(limit, |limit, (key, field)| {
+            Node::Object(fields, _) => fields.iter().try_fold(limit, |limit, (key, field)| {
                 field.subtract_length(limit.checked_sub(key.len())?)
             }),
         }
@@ -76,12 +91,27 @@ impl<'a> Field<'a> {
         !matches!(self.node, Node::Removed)
     }
 
-    fn enter_object(&mut self) -> &mut Fields<'a> {
-        if let Node::Json(json) = self.node {
-            self.node = Node::Object(Box::new(parse_fields(json, std::iter::repeat(self.version))));
+    fn is_object(&self) -> bool {
+        match self.node {
+            Node::Json(json) => json.starts_with('{'),
+            Node::Object(..) => true,
+            Node::Removed => false,
         }
-        let Node::Object(fields) = &mut self.node else { unreachable!("the field is an object") };
-        fields
+    }
+
+    fn has_nested_keys(&self) -> bool {
+        self.is_object() || matches!(self.node, Node::Json(json) if json.starts_with("[{"))
+    }
+
+    fn enter_object(&mut self) -> (&mut Fields<'a>, &mut KeyIndex<'a>) {
+        if let Node::Json(json) = self.node {
+            let fields = parse_fields(json, std::iter::repeat(self.version));
+            self.node = Node::Object(Box::new(fields), Box::default());
+        }
+        let Node::Object(fields, key_index) = &mut self.node else {
+            unreachable!("the field is an object")
+        };
+        (fields, key_index)
     }
 }
 
@@ -113,7 +143,7 @@ fn locate_field<'k>(
             }
             Node::Json(json) if !json.starts_with('{') => {}
             Node::Removed => {}
-            Node::Json(_) | Node::Object(_) => {
+            Node::Json(_) | Node::Object(..) => {
                 return Ok(Some((index, Some(&key[parent.len() + 1..]))));
             }
         }
@@ -121,23 +151,70 @@ fn locate_field<'k>(
     Ok(None)
 }
 
+/// Lists the indexes of the dotted keys in `fields` that `field` removes.
+fn list_shadowed_keys<'a>(
+    (fields, key_index): (&Fields<'a>, &mut KeyIndex<'a>),
+    RawField { key, value }: RawField,
+    shadowing: Shadowing,
+) -> Vec<usize> {
+    let mut indexes = Vec::new();
+    match (value.as_bytes().first(), shadowing) {
+        (Some(b'{'), Shadowing::Version2) | (Some(b'['), Shadowing::ObjectsAndArrays) => {
+            find_dotted_keys(fields, &mut key.to_owned(), value, shadowing, &mut indexes);
+        }
+        (Some(b'{'), _) => indexes = key_index.list_dotted_keys(fields, key),
+        _ => {}
+    }
+    indexes
+}
+
+/// Collects the keys such as `price.net` that spell a path in `value`, which is at `path`. Keeping
+/// them would give the path two values.
+fn find_dotted_keys(
+    fields: &Fields,
+    path: &mut String,
+    value: &str,
+    shadowing: Shadowing,
+    indexes: &mut Vec<usize>,
+) {
+    if value.starts_with('{') {
+        let parent_length = path.len();
+        for field in iterate_fields(value) {
+            path.extend([".", field.key]);
+            indexes.extend(fields.get_index_of(path.as_str()));
+            find_dotted_keys(fields, path, field.value, shadowing, indexes);
+            path.truncate(parent_length);
+        }
+    } else if value.starts_with('[') && shadowing == Shadowing::ObjectsAndArrays {
+        for element in iterate_members(value) {
+            find_dotted_keys(fields, path, element, shadowing, indexes);
+        }
+    }
+}
+
 /// Sets the dotted `key` below the top level, and creates the objects that it names.
 fn set_nested_value<'a>(
-    fields: &mut Fields<'a>,
+    (fields, key_index): (&mut Fields<'a>, &mut KeyIndex<'a>),
     key: &'a str,
     value: &'a str,
+    shadowing: Shadowing,
 ) -> Result<(), ApiError> {
+    if shadowing != Shadowing::Version2 {
+        for index in list_shadowed_keys((fields, key_index), RawField { key, value }, shadowing) {
+            fields[index].node = Node::Removed;
+        }
+    }
     let (field, rest) = match (locate_field(fields, key)?, key.split_once('.')) {
         (Some((index, Some(rest))), _) => (&mut fields[index], rest),
         (None, Some((name, rest))) if !fields.contains_key(name) => {
             (fields.entry(name).or_insert(Field::new("{}", WriteVersion::LOWEST)), rest)
         }
         _ => {
-            fields.insert(key, Field::new(value, WriteVersion::LOWEST));
+            key_index.insert_field(fields, key, Field::new(value, WriteVersion::LOWEST));
             return Ok(());
         }
     };
-    set_nested_value(field.enter_object(), rest, value)
+    set_nested_value(field.enter_object(), rest, value, shadowing)
 }
 
 fn write_fields(fields: &Fields, output: &mut String) {
@@ -146,7 +223,7 @@ fn write_fields(fields: &Fields, output: &mut String) {
         output.extend([std::mem::replace(&mut opening, ",\""), key, "\":"]);
         match &field.node {
             Node::Json(json) => output.push_str(json),
-            Node::Object(fields) => write_fields(fields, output),
+            Node::Object(fields, _) => write_fields(fields, output),
             Node::Removed => {}
         }
     }
@@ -160,13 +237,20 @@ pub(super) struct DocumentEditor<'a> {
     pub has_nested_changes: bool,
     /// The keys by their lower-case form, once an update has added one.
     keys_by_lowercase: Option<HashMap<String, &'a str>>,
+    key_index: KeyIndex<'a>,
 }
 
 impl<'a> DocumentEditor<'a> {
     pub fn new(document: &'a str, versions: impl Iterator<Item = WriteVersion>) -> Self {
         let fields = parse_fields(document, versions);
         let has_dotted_keys = fields.keys().any(|key| key.contains('.'));
-        Self { fields, has_dotted_keys, has_nested_changes: false, keys_by_lowercase: None }
+        Self {
+            fields,
+            has_dotted_keys,
+            has_nested_changes: false,
+            keys_by_lowercase: None,
+            key_index: KeyIndex::default(),
+        }
     }
 
     pub fn iterate_versions(&self) -> impl Iterator<Item = WriteVersion> {
@@ -212,6 +296,23 @@ impl<'a> DocumentEditor<'a> {
         self.fields.iter_mut().filter_map(extract_field).collect()
     }
 
+    pub fn has_object(&self, key: &str) -> bool {
+        self.fields.get(key).is_some_and(Field::is_object)
+    }
+
+    /// Removes the top-level dotted keys below `parent` whose version satisfies `predicate`.
+    pub fn remove_dotted_keys(
+        &mut self,
+        parent: &str,
+        mut predicate: impl FnMut(WriteVersion) -> bool,
+    ) {
+        for index in self.key_index.list_dotted_keys(&self.fields, parent) {
+            if predicate(self.fields[index].version) {
+                self.fields[index] = Field { node: Node::Removed, version: WriteVersion::LOWEST };
+            }
+        }
+    }
+
     pub fn write_json(&self, output: &mut String) {
         write_fields(&self.fields, output);
     }
@@ -220,6 +321,7 @@ impl<'a> DocumentEditor<'a> {
     pub fn remove_fields(&mut self, version: WriteVersion) {
         self.fields.retain(|_, field| field.version > version && field.is_present());
         self.keys_by_lowercase = None;
+        self.key_index = KeyIndex::default();
     }
 
     /// Replaces the fields that are not newer than `version`. Calls `on_kept` with the others' keys.
@@ -227,6 +329,7 @@ impl<'a> DocumentEditor<'a> {
         &mut self,
         document: &'a str,
         version: WriteVersion,
+        shadowing: Shadowing,
         mut on_kept: impl FnMut(&str),
     ) {
         self.remove_fields(version);
@@ -235,9 +338,9 @@ impl<'a> DocumentEditor<'a> {
         for (key, field) in newer.fields {
             on_kept(key);
             let is_merged = matches!(field.node, Node::Json(value)
-                if self.set_field(RawField { key, value }, field.version, |_| {}).is_ok());
+                if self.set_field(RawField { key, value }, field.version, shadowing, |_| {}).is_ok());
             if !is_merged {
-                self.fields.insert(key, field);
+                self.key_index.insert_field(&mut self.fields, key, field);
             }
         }
     }
@@ -260,17 +363,45 @@ impl<'a> DocumentEditor<'a> {
         }
     }
 
+    /// Fails if the dotted `key` is new, and it or a parent differs only in case from a stored path
+    /// that is not `is_in_update`. A parent without nested keys is another column of a flat table.
+    pub fn check_path_case(
+        &mut self,
+        key: &str,
+        is_in_update: impl Fn(&str) -> bool,
+    ) -> Result<(), ApiError> {
+        let (mut fields, mut key_index, mut rest) = (&mut self.fields, &mut self.key_index, key);
+        while let Some((index, nested_key)) = locate_field(fields, rest)? {
+            let Some(nested_key) = nested_key else { return Ok(()) };
+            ((fields, key_index), rest) = (fields[index].enter_object(), nested_key);
+        }
+        let prefix = &key[..key.len() - rest.len()];
+        for name in iterate_parent_paths(rest).chain([rest]).filter(|it| !fields.contains_key(it)) {
+            let index = key_index.find_ignoring_case(fields, name);
+            if let Some((stored, field)) = index.and_then(|index| fields.get_index(index))
+                && (name == rest || field.has_nested_keys())
+                && let stored_path = format!("{prefix}{stored}")
+                && !is_in_update(&stored_path)
+            {
+                return Err(create_case_error(&format!("{prefix}{name}"), &stored_path));
+            }
+        }
+        Ok(())
+    }
+
     /// Applies one member of an update. Returns `false` if the stored field is newer.
     pub fn set_field(
         &mut self,
         RawField { key, value }: RawField<'a>,
         version: WriteVersion,
+        shadowing: Shadowing,
         on_change: impl FnOnce(FieldChange<'a, '_>),
     ) -> Result<bool, ApiError> {
         let location = locate_field(&self.fields, key)?;
         let mut shadowed = Vec::new();
-        if self.has_dotted_keys && value.starts_with('{') {
-            self.find_dotted_keys(&mut key.to_owned(), value, &mut shadowed);
+        if self.has_dotted_keys {
+            let object = (&self.fields, &mut self.key_index);
+            shadowed = list_shadowed_keys(object, RawField { key, value }, shadowing);
         }
         let mut changed = location.iter().map(|(index, _)| index).chain(&shadowed);
         let is_outdated = changed.any(|&index| self.fields[index].version > version);
@@ -290,29 +421,15 @@ impl<'a> DocumentEditor<'a> {
             Some((index, Some(rest))) => {
                 self.has_nested_changes = true;
                 self.fields[index].version = version;
-                set_nested_value(self.fields[index].enter_object(), rest, value)?;
+                set_nested_value(self.fields[index].enter_object(), rest, value, shadowing)?;
             }
             Some((index, None)) => self.fields[index] = Field::new(value, version),
             None => {
                 self.has_dotted_keys |= key.contains('.');
-                self.fields.insert(key, Field::new(value, version));
+                self.key_index.insert_field(&mut self.fields, key, Field::new(value, version));
             }
         }
         Ok(true)
-    }
-
-    /// Collects the top-level keys such as `price.net` that spell a path in `object`, which is at
-    /// `path`. Keeping them would give the path two values.
-    fn find_dotted_keys(&self, path: &mut String, object: &str, indexes: &mut Vec<usize>) {
-        let parent_length = path.len();
-        for field in iterate_fields(object) {
-            path.extend([".", field.key]);
-            indexes.extend(self.fields.get_index_of(path.as_str()));
-            if field.value.starts_with('{') {
-                self.find_dotted_keys(path, field.value, indexes);
-            }
-            path.truncate(parent_length);
-        }
     }
 }
 

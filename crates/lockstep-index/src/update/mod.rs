@@ -169,11 +169,12 @@ impl<'a> TaskApplier<'a> {
         let payload = self.get_payload()?;
         let engine_version = self.version.engine_version;
         let csv_rules = CsvRules::select_for_version(engine_version);
+        let index = self.version.indexes.get(uid).map(Arc::as_ref);
         // A task is prepared under the newest rules.
         let preparation = preparation.filter(|preparation| match preparation {
             _ if csv_rules == CsvRules::NEWEST => true,
-            Preparation::Change(prepared) => !prepared.change.differs_in_version_2(),
-            Preparation::Parsed(change) => !change.differs_in_version_2(),
+            Preparation::Change(prepared) => !prepared.change.differs_in_version_2(index),
+            Preparation::Parsed(change) => !change.differs_in_version_2(index),
             _ => !matches!(
                 operation,
                 IndexOperation::WriteDocuments { format: DocumentFormat::Csv { .. }, .. }

@@ -5,7 +5,7 @@ use std::io;
 use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 
-use super::change::{DocumentChange, Rows, Upload};
+use super::change::{DocumentChange, Rows, Upload, has_dotted_fields};
 use super::decision::{Action, Decision, StoredDocument, Write, WriteResult, WriteRules};
 use super::detached_filter::build_filter_segment;
 use super::filter_floors::{FilterFloors, PendingState};
@@ -77,8 +77,9 @@ impl<'a> Resolver<'a> {
         let rules = WriteRules {
             schema: &index.schema,
             primary_key: index.primary_key().unwrap_or_default(),
-            has_dotted_keys: index.field_distribution().keys().any(|name| name.contains('.')),
+            has_dotted_keys: has_dotted_fields(index),
             merges_new_documents: change.merges_new_documents(),
+            shadowing: change.get_shadowing(),
             versions: attribute.map(|attribute| VersionRules {
                 attribute,
                 settings: index.settings(),

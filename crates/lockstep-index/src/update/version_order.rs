@@ -5,6 +5,7 @@
 //! history lacks, the task fails.
 
 mod below_floor;
+mod replaced_objects;
 mod ties;
 
 use itertools::Itertools;
@@ -81,6 +82,7 @@ impl<'a> VersionedDocument<'a> {
                 write_log: write_log.clone(),
                 ties: ties.clone(),
                 overwritten_tie: stamp.history.overwritten_tie,
+                replaced_objects: stamp.history.replaced_objects.clone(),
                 ..History::default()
             },
             dotted_writes: dotted_writes.collect(),
@@ -93,6 +95,7 @@ impl<'a> VersionedDocument<'a> {
 
     pub fn create_stamp(mut self) -> Stamp {
         self.history.values.retain(|key, _| self.editor.get_version(key).is_some());
+        self.history.replaced_objects.retain(|_, object| object.max_end > self.floor);
         self.history.limit_intervals();
         let objects = self.dotted_writes.iter();
         let objects = objects.map(|(key, it)| (key.to_string(), it.map_text(|it| it.to_string())));
@@ -207,6 +210,7 @@ impl<'a> VersionedDocument<'a> {
     ) -> Result<(bool, bool), ApiError> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
         let newer_writes = self.revert_dotted_writes(write.action, version)?;
+        self.record_replaced_objects(write.action, version)?;
         let (is_applied, mut is_outdated) = match write.action {
             Action::Update(row)
                 if self.editor.get_field_count() == 0 && !has_overlapping_keys(row) =>
@@ -234,7 +238,7 @@ impl<'a> VersionedDocument<'a> {
         self.newest = self.newest.max(version);
         let Self { rules, editor, history, dotted_writes, .. } = self;
         for &(newer_version, field) in &newer_writes {
-            editor.set_field(field, newer_version, |change| {
+            editor.set_field(field, newer_version, rules.shadowing, |change| {
                 record_change(rules, history, dotted_writes, change)
             })?;
             is_outdated |= rules.is_content(field.key)
@@ -253,6 +257,7 @@ impl<'a> VersionedDocument<'a> {
                 history.forget_values(key, current);
             }
         }
+        is_outdated |= self.remove_replaced_keys(write.action, version)?;
         Ok((is_applied, is_outdated))
     }
 

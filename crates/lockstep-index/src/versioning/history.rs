@@ -42,6 +42,17 @@ impl<Text: Ord> DottedWrites<Text> {
     }
 }
 
+/// The last object of a top-level field that now has another kind of value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplacedObject {
+    pub written: WriteVersion,
+    /// The newest write that was removed with the object.
+    pub newest_removed: WriteVersion,
+    /// The bounds of the version of the value that replaced the object, both inclusive.
+    pub min_end: WriteVersion,
+    pub max_end: WriteVersion,
+}
+
 /// The value of one path that made a document match a filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MatchedValue {
@@ -90,6 +101,9 @@ pub(crate) struct History {
     pub ties: Vec<(WriteVersion, ArrivalRange)>,
     /// The newest version at which a filter may have read a value that an equal version replaced.
     pub overwritten_tie: WriteVersion,
+    /// By escaped key.
+    #[serde(default)]
+    pub replaced_objects: BTreeMap<String, ReplacedObject>,
 }
 
 impl History {
@@ -299,6 +313,10 @@ impl History {
             update(&mut object.base);
             update(&mut object.dropped);
             object.writes.values_mut().for_each(|(version, _)| update(version));
+        }
+        for object in self.replaced_objects.values_mut() {
+            let ReplacedObject { written, newest_removed, min_end, max_end } = object;
+            [written, newest_removed, min_end, max_end].into_iter().for_each(update);
         }
         if let Some(condition) = &mut self.condition {
             update(&mut condition.newest_removed);

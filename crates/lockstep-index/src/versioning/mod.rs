@@ -12,7 +12,7 @@ mod value;
 
 pub(crate) use arrival::ArrivalRange;
 pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
-pub(crate) use history::{DottedWrites, FloorCondition, History, MatchedValue};
+pub(crate) use history::{DottedWrites, FloorCondition, History, MatchedValue, ReplacedObject};
 pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue};
 pub(crate) use removed_document::{OmittedNames, RemovedDocument};
 pub(crate) use stamp::Stamp;

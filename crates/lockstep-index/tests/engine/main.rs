@@ -1,6 +1,7 @@
 //! Tests of the index engine through its public interface.
 
 mod bulk;
+mod dotted_keys;
 mod equivalence;
 mod floors;
 mod generator;

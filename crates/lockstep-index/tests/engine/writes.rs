@@ -37,7 +37,7 @@ fn a_dotted_key_updates_the_nested_value() {
         (
             json!({ "p.net": 1, "p.tax": 2 }),
             json!({ "p": { "net": 3 } }),
-            json!({ "p.tax": 2, "p": { "net": 3 } }),
+            json!({ "p": { "net": 3 } }),
         ),
         (json!({ "p": 1 }), json!({ "p.net": 3 }), json!({ "p": 1, "p.net": 3 })),
     ] {
@@ -85,7 +85,7 @@ fn a_nested_primary_key_keeps_one_value_in_any_spelling() {
 #[test]
 fn an_update_that_would_remove_a_nested_primary_key_fails() {
     let stored = json!({ "part": { "maker": { "number": "A1" } } });
-    let update = json!({ "part.maker.number": "A1", "part.maker": { "name": "Bosch" } });
+    let update = json!({ "part.maker.number": "A1", "part.maker": "Bosch" });
     assert_eq!(
         update_document("part.maker.number", stored, update),
         Err(ErrorCode::InvalidDocumentUpdate)

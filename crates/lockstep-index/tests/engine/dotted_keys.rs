@@ -1,0 +1,162 @@
+//! Updates of dotted keys and of their parents.
+
+use itertools::Itertools;
+use lockstep_types::WriteMethod::Update;
+use lockstep_types::versions::ENGINE_VERSION;
+use lockstep_types::{ApiError, ErrorCode, IndexEngine};
+use serde_json::{Value, json};
+
+use crate::harness::{Task, TestEngine, list_documents};
+use crate::ingestion::CSV;
+
+fn create_row(id: usize, members: &str) -> Value {
+    format!(r#"{{"id":{id},{members}}}"#).parse().unwrap()
+}
+
+fn read_last_document(engine: &TestEngine) -> Option<Value> {
+    list_documents(&engine.get_index()).last().map(|json| json.parse().unwrap())
+}
+
+/// Returns the document with the members `stored` after the prepared `update`.
+fn apply_update(engine_version: u32, stored: &str, update: Task) -> Result<Value, ApiError> {
+    let mut engine = TestEngine::new();
+    engine.engine_version = engine_version;
+    engine.apply_task(Task::update_settings(json!({ "filterableAttributes": ["p"] })));
+    engine.apply_task(Task::replace_documents(create_row(1, stored)));
+    engine.prepare_task(&update);
+    let error = engine.apply_task(update).error;
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+    error.map_or_else(|| Ok(read_last_document(&engine).unwrap()), Err)
+}
+
+#[test]
+fn a_dotted_key_in_another_case_fails_from_version_3() {
+    let stored = r#""p":{"net":1,"eu":{"net":1}},"fits":[{"make":1}]"#;
+    for key in ["P.net", "p.Net", "P.Net", "P.sale", "p.EU.net", "p.eu.NET", "Fits.make"] {
+        let csv = Task::write_documents(Update, CSV, format!("id:number,{key}\n1,2"));
+        for task in [csv, Task::update_documents(json!({ "id": 1, "p.tax": 2, key: 2 }))] {
+            apply_update(2, stored, task.clone()).unwrap();
+            let error = apply_update(ENGINE_VERSION, stored, task).unwrap_err();
+            assert!(error.message.contains("only in case"), "{key}: {error}");
+        }
+    }
+}
+
+#[test]
+fn a_parent_replaces_its_dotted_keys_from_version_3() {
+    // The stored members, the update, and the results of versions 2 and 3.
+    for [stored, update, old_result, new_result] in [
+        [r#""p":null,"p.b":1"#, r#""p":{"a":2}"#, r#""p":{"a":2},"p.b":1"#, r#""p":{"a":2}"#],
+        [r#""p.a":1"#, r#""p":[{"a":2}]"#, r#""p":[{"a":2}],"p.a":1"#, r#""p":[{"a":2}]"#],
+        [r#""p":{"a":null,"a.b":1}"#, r#""p.a":{}"#, r#""p":{"a":{},"a.b":1}"#, r#""p":{"a":{}}"#],
+        [r#""p":{}"#, r#""p.a.b":1,"p.a":{}"#, r#""p":{"a":{}}"#, r#""p":{"a":{"b":1}}"#],
+    ] {
+        for (engine_version, expected) in [(2, old_result), (ENGINE_VERSION, new_result)] {
+            let task = Task::update_documents(create_row(1, update));
+            assert_eq!(apply_update(engine_version, stored, task), Ok(create_row(1, expected)));
+        }
+    }
+}
+
+#[test]
+fn the_columns_of_a_flat_table_are_independent() {
+    let stored = r#""p":"5","p.currency":"EUR","Art.Nr.":"7","art":"bolt""#;
+    for key in ["p", "p.currency", "P.Unit", "Art.Nr.", "Art.Bez.", "art"] {
+        for (cell, value) in [("x", json!("x")), ("", Value::Null)] {
+            let task = Task::write_documents(Update, CSV, format!("id:number,{key}\n1,{cell}"));
+            let mut expected = create_row(1, stored);
+            expected[key] = value;
+            assert_eq!(apply_update(ENGINE_VERSION, stored, task), Ok(expected));
+        }
+    }
+    for [stored, update, expected] in [
+        [r#""p":[1],"p.count":1"#, r#""p":[{"a":2}]"#, r#""p":[{"a":2}],"p.count":1"#],
+        [r#""p":[{"a":1}],"p.a":1"#, r#""p":[{"a":2}],"p.a":2"#, r#""p":[{"a":2}],"p.a":2"#],
+        [r#""p":{"a":1,"a.unit":1}"#, r#""p.a":null"#, r#""p":{"a":null,"a.unit":1}"#],
+        [r#""p":{"d":1}"#, r#""p.D":2,"p.d":3"#, r#""p":{"d":3,"D":2}"#],
+        [r#""p":{"d":1,"D":1}"#, r#""p.D":2"#, r#""p":{"d":1,"D":2}"#],
+    ] {
+        let task = Task::update_documents(create_row(1, update));
+        assert_eq!(apply_update(ENGINE_VERSION, stored, task), Ok(create_row(1, expected)));
+    }
+}
+
+/// `write` is `DELETE`, `POST` with members, or the members of a `PUT`.
+fn create_task(id: usize, write: &str) -> Task {
+    match write.strip_prefix("POST") {
+        Some(members) => Task::replace_documents(create_row(id, members)),
+        None if write == "DELETE" => Task::delete_documents(json!([id])),
+        None => Task::update_documents(create_row(id, write)),
+    }
+}
+
+/// Delivers each sequence in every order, and returns the number of refused tasks.
+fn check_arrival_orders(sequences: &[Vec<&str>], filterable_attributes: &[&str]) -> usize {
+    let (engine, reference) = (TestEngine::new(), TestEngine::new());
+    let settings =
+        json!({ "versionAttribute": "v", "filterableAttributes": filterable_attributes });
+    engine.apply_task(Task::update_settings(settings));
+    reference.apply_task(Task::update_settings(json!({})));
+    let (mut id, mut refused_count) = (0, 0);
+    for writes in sequences {
+        for order in (0..writes.len()).permutations(writes.len()) {
+            id += 1;
+            let is_accepted = |&version: &usize| {
+                let task = create_task(id, writes[version]).with_version(version);
+                let error = engine.apply_task(task).error;
+                error.inspect(|it| assert_eq!(it.code, ErrorCode::InvalidDocumentVersion)).is_none()
+            };
+            let versions = order.iter().copied().filter(is_accepted).sorted();
+            let tasks = Vec::from_iter(versions.map(|version| create_task(id, writes[version])));
+            refused_count += order.len() - tasks.len();
+            reference.try_apply_batch(&tasks).unwrap();
+            let [actual, expected] = [&engine, &reference].map(|engine| {
+                let document = read_last_document(engine);
+                engine.apply_task(create_task(id, "DELETE"));
+                document
+            });
+            assert_eq!(actual, expected, "{writes:?} in the order {order:?}");
+        }
+    }
+    refused_count
+}
+
+#[test]
+fn writes_of_a_parent_and_its_dotted_keys_give_the_result_of_version_order() {
+    let writes = [
+        r#""p":{"a":1}"#,
+        r#""p":null"#,
+        r#""p.a":2"#,
+        r#""p.b":3"#,
+        r#"POST"p":{"a":4}"#,
+        "DELETE",
+    ];
+    let length = std::env::var("LOCKSTEP_TEST_WRITE_COUNT").map_or(3, |it| it.parse().unwrap());
+    let sequences = Vec::from_iter(std::iter::repeat_n(writes, length).multi_cartesian_product());
+    let task_count = sequences.len() * (1..=length).product::<usize>() * length;
+    for filterable_attributes in [&[][..], &["p"]] {
+        let refused_count = check_arrival_orders(&sequences, filterable_attributes);
+        println!("{refused_count} of {task_count} tasks failed");
+        assert!(refused_count * 100 <= task_count, "over 1% of the tasks failed");
+    }
+}
+
+#[test]
+fn a_late_value_between_an_object_and_a_dotted_key_loses_nothing() {
+    let sequences = [r#""p":1"#, r#"POST"p":1"#, "DELETE"]
+        .map(|write| vec![r#""p":{}"#, write, r#""p.currency":2"#, r#""p":3"#]);
+    check_arrival_orders(&sequences, &[]);
+    check_arrival_orders(&sequences, &["p"]);
+}
+
+#[test]
+fn no_late_write_to_a_flat_table_is_refused() {
+    let writes = [r#"POST"p":1,"p.currency":1"#, r#""p":null"#, r#""p":2"#, r#""p.currency":3"#];
+    assert_eq!(check_arrival_orders(&writes.into_iter().permutations(4).collect_vec(), &["p"]), 0);
+}
+
+#[test]
+#[should_panic(expected = "in the order [0, 2, 1]")]
+fn a_late_dotted_key_is_removed_with_its_nested_object() {
+    check_arrival_orders(&[vec![r#""p.eu":{}"#, r#""p.eu.net":1"#, r#""p.eu":null"#]], &[]);
+}
