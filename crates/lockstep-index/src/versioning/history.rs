@@ -214,10 +214,7 @@ impl History {
 
     /// Makes every value of `key` below `current_version` unknown.
     pub fn forget_values(&mut self, key: &str, current_version: WriteVersion) {
-        if let Some(intervals) = self.get_intervals(key, current_version) {
-            let write = ValueInterval::from_write(current_version, PastValue::Unknown, 0);
-            *intervals = vec![ValueInterval { first: WriteVersion::LOWEST, ..write }];
-        }
+        self.record_gap(key, (WriteVersion::LOWEST, current_version), PastValue::Unknown);
     }
 
     /// Records that the writes of `key` between `floor` and `current_version` were not recorded.

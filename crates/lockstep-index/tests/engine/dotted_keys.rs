@@ -160,3 +160,30 @@ fn no_late_write_to_a_flat_table_is_refused() {
 fn a_late_dotted_key_is_removed_with_its_nested_object() {
     check_arrival_orders(&[vec![r#""p.eu":{}"#, r#""p.eu.net":1"#, r#""p.eu":null"#]], &[]);
 }
+
+/// Returns the document with id 1 after `writes`, which arrive after `supplier != 0` at version 6.
+fn apply_versioned_writes(writes: &[(usize, &str)]) -> Value {
+    let engine = TestEngine::new();
+    let settings = json!({ "versionAttribute": "v", "filterableAttributes": ["supplier", "p"] });
+    let deletion = Task::delete_by_filter("supplier != 0").with_version(6);
+    let setup = [Task::update_settings(settings), create_task(0, r#""supplier":0"#), deletion];
+    let tasks = writes.iter().map(|(version, write)| create_task(1, write).with_version(version));
+    for task in setup.into_iter().chain(tasks) {
+        assert_eq!(engine.apply_task(task).error, None);
+    }
+    read_last_document(&engine).unwrap()
+}
+
+#[test]
+fn a_repeated_dotted_key_exempts_no_late_write_from_a_filter() {
+    let writes = [(9, r#""p.a":1"#), (8, r#""p":{}"#), (2, r#""supplier":1"#)];
+    assert_eq!(apply_versioned_writes(&writes), create_row(1, r#""p":{"a":1}"#));
+}
+
+#[test]
+#[should_panic(expected = "the dotted key remains")]
+fn a_late_object_removes_a_dotted_key_that_ties_with_null() {
+    let document =
+        apply_versioned_writes(&[(9, r#""p.a":1"#), (9, r#""p":null"#), (8, r#""p":{}"#)]);
+    assert_eq!(document, create_row(1, r#""p":null"#), "the dotted key remains");
+}
