@@ -9,7 +9,7 @@ test's 120 s. An SDK's `waitForTask` hangs in the same way. A 503 for such a rea
 request had a write's timeout of one hour, and no retry.
 
 **Fix.** Reads of tasks, batches and keys are reads too. An earlier change had only narrowed the
-manual's sentence.
+manual's sentence. An independent model tester of this fix found that it omitted `/health` and `/version`.
 
 **Test.** `load_balancer::reads_of_tasks_and_batches_are_retried_when_their_node_pauses`.
 

@@ -107,7 +107,7 @@ async fn reads_of_tasks_and_batches_are_retried_when_their_node_pauses() -> Resu
     let mut cluster = Cluster::start(create_options()).await?;
     let (_haproxy, proxy) = start_haproxy(&cluster).await?;
     proxy.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
-    for path in ["/tasks/0", "/batches/0"] {
+    for path in ["/tasks/0", "/batches/0", "/version"] {
         let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
         let follower_name = cluster.get_client(follower).name;
         wait_until("HAProxy uses the follower", async || {
