@@ -217,6 +217,7 @@ fn build_aborted_error() -> ApiError {
 struct DocumentUpload<'a> {
     body: &'a mut BodyReader,
     api: &'a Api,
+    max_payload_bytes: u64,
     validated_bytes: usize,
     /// `None` after the end of the body.
     validator: Option<PayloadValidator>,
@@ -227,7 +228,7 @@ struct DocumentUpload<'a> {
 impl DocumentUpload<'_> {
     async fn read_valid_chunk(&mut self) -> ApiResult<Option<Bytes>> {
         let Some(mut validator) = self.validator.take() else { return Ok(None) };
-        let chunk = self.body.read_chunk(self.api.config.max_payload_bytes).await?;
+        let chunk = self.body.read_chunk(self.max_payload_bytes).await?;
         match chunk.clone() {
             Some(chunk) => {
                 let chunk_range = self.validated_bytes..self.validated_bytes + chunk.len();
@@ -255,6 +256,7 @@ pub(crate) async fn submit_documents(
     request: &mut Request,
     operation: IndexOperation,
     format: DocumentFormat,
+    max_payload_bytes: u64,
 ) -> ApiResult {
     let write = build_pending_write(request, TaskRequest::new(TaskOperation::Index(operation)))?;
     let declared_bytes = request.body.declared_bytes();
@@ -262,6 +264,7 @@ pub(crate) async fn submit_documents(
     let mut upload = DocumentUpload {
         body: &mut request.body,
         api,
+        max_payload_bytes,
         validated_bytes: 0,
         validator: Some(PayloadValidator::new(format)),
         document_count: document_count.clone(),

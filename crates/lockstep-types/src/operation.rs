@@ -12,6 +12,17 @@ pub enum DocumentFormat {
     Csv {
         delimiter: Option<u8>,
     },
+    /// NDJSON of the documents of an index. Updates can take a stored document past the limits on
+    /// the field count and the path expansion of an uploaded one, so those do not apply.
+    StoredNdjson,
+}
+
+impl DocumentFormat {
+    /// The format in which a cluster of `cluster_version` accepts the documents of an index.
+    pub fn select_for_stored_documents(cluster_version: u32) -> Self {
+        const STORED_NDJSON_VERSION: u32 = 3;
+        if cluster_version >= STORED_NDJSON_VERSION { Self::StoredNdjson } else { Self::Ndjson }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,7 +5,9 @@ use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record, red
 use lockstep_index::SettingsPatch;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
-use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid, TimestampMicros};
+use lockstep_types::{
+    BatchUid, DocumentFormat, ErrorCode, IndexOperation, TaskUid, TimestampMicros, WriteMethod,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ use crate::parameters::{parse_integer, validate_index_uid};
 use crate::request::Request;
 use crate::request::body::parse_json;
 use crate::response::{ApiResult, api_error, build_empty_response, build_response, respond_ok};
-use crate::write::{submit_stream, submit_task};
+use crate::write::{submit_documents, submit_stream, submit_task};
 
 pub(super) const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 const MAX_RESTORED_BODY_BYTES: u64 = 64 << 20;
@@ -140,6 +142,23 @@ pub(super) async fn restore_settings(api: &Api, request: &mut Request, _: &Acces
     let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: false };
     let payload = details.to_string().into();
     submit_task(api, request, TaskOperation::Index(operation), Some(payload), details).await
+}
+
+/// An index can hold documents that one upload would be refused, because several updates built them.
+pub(super) async fn restore_documents(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let cluster_version = api.node.read_state(|state| state.cluster_version());
+    let format = DocumentFormat::select_for_stored_documents(cluster_version);
+    let operation = IndexOperation::WriteDocuments {
+        index_uid: request.index_uid.clone(),
+        method: WriteMethod::Replace,
+        format,
+        primary_key: None,
+        skip_creation: false,
+        allow_index_creation: false,
+        full_feed: None,
+        version: None,
+    };
+    submit_documents(api, request, operation, format, MAX_RESTORED_BODY_BYTES).await
 }
 
 /// The body is the payload of the original task, which a node has validated.

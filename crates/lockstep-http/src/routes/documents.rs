@@ -189,7 +189,7 @@ pub(super) async fn write_documents(
         full_feed: parse_full_feed(request, access)?,
         version: parse_version_parameter(request)?,
     };
-    submit_documents(api, request, operation, format).await
+    submit_documents(api, request, operation, format, api.config.max_payload_bytes).await
 }
 
 fn build_id_deletion(request: &Request) -> ApiResult<IndexOperation> {

@@ -280,6 +280,9 @@ fn add_cluster_routes(table: &mut RouteTable) {
         .with_summary("Repeat the recent tasks of an index on a restored copy, and swap the two")
         .with_body::<backups::IndexReplay>()
         .with_response::<lockstep_cluster::backup::ReplayProgress>();
+    table.add("POST /cluster/restore-documents/{indexUid}", ClusterUpdate, call!(backups::restore_documents))
+        .with_task("Give a restored copy of an index its documents")
+        .content_types = &[documents::NDJSON_CONTENT_TYPE];
     table.add("POST /cluster/restore-settings/{indexUid}", ClusterUpdate, call!(backups::restore_settings))
         .with_task("Give a restored copy of an index its settings")
         .with_json_body::<serde_json::Map<String, serde_json::Value>>();

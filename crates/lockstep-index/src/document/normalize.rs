@@ -89,6 +89,8 @@ struct Member {
 /// Converts documents to canonical form, reusing its buffers.
 #[derive(Default)]
 pub(crate) struct Normalizer {
+    /// Lifts `MAX_FIELD_COUNT` and `MAX_PATH_EXPANSION`, which a merged document may exceed.
+    pub is_input_stored: bool,
     output: String,
     members: Vec<Member>,
 }
@@ -103,6 +105,7 @@ impl Normalizer {
             offset: 0,
             copied_offset: 0,
             field_count: 0,
+            max_field_count: if self.is_input_stored { usize::MAX } else { MAX_FIELD_COUNT },
             total_path_bytes: 0,
             output: &mut self.output,
             members: &mut self.members,
@@ -114,7 +117,9 @@ impl Normalizer {
         if parser.peek_token().is_some() {
             return Err(parser.create_error("trailing characters"));
         }
-        if parser.total_path_bytes > MAX_PATH_EXPANSION * parser.get_output_position() {
+        if !self.is_input_stored
+            && parser.total_path_bytes > MAX_PATH_EXPANSION * parser.get_output_position()
+        {
             let message = format!(
                 "the dotted field paths of a document exceed the limit of {MAX_PATH_EXPANSION} \
                  times its size (use shorter keys, or fewer dots in them)"
@@ -135,6 +140,7 @@ struct Parser<'a> {
     offset: usize,
     copied_offset: usize,
     field_count: usize,
+    max_field_count: usize,
     total_path_bytes: usize,
     output: &'a mut String,
     members: &'a mut Vec<Member>,
@@ -290,7 +296,7 @@ impl Parser<'_> {
         self.parse_string()?;
         let key = start..self.get_output_position();
         self.field_count += 1;
-        if self.field_count > MAX_FIELD_COUNT {
+        if self.field_count > self.max_field_count {
             let message = format!("a document exceeds the limit of {MAX_FIELD_COUNT} fields");
             return Err(self.create_error(message));
         }

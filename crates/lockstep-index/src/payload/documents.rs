@@ -202,6 +202,7 @@ impl DocumentPayload {
         }
         let bytes = (*self.bytes).as_ref();
         let Range { start, end } = self.records[position as usize];
+        converter.set_format(self.format);
         converter
             .convert_record(bytes, start as usize..end as usize, self.csv_header.as_ref())
             .map_err(|error| TextPosition::default().describe_error(self.format, bytes, error))
@@ -215,7 +216,7 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
     let state = match format {
         _ if bytes.len() <= SPLIT_CHUNK_BYTES as usize => return Vec::new(),
         DocumentFormat::Json => JsonSplitter::AfterComma,
-        DocumentFormat::Ndjson => JsonSplitter::Stream,
+        DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => JsonSplitter::Stream,
         DocumentFormat::Csv { .. } => return Vec::new(),
     };
     let split_chunk = |range: Range<u32>| {

@@ -30,7 +30,7 @@ pub(super) fn correct_record_bounds(
                 return Err(SyntaxError::new(start, quote_message));
             }
         }
-        DocumentFormat::Ndjson => {
+        DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => {
             if let Some(offset) = find_enclosed_object(text, ends_line) {
                 return reject_until(start + text[..offset].trim_ascii_end().len(), quote_message);
             }

@@ -64,7 +64,7 @@ pub(crate) fn read_row_id_with_rules<'a>(
 fn create_malformed_error(format: DocumentFormat, cause: &str) -> ApiError {
     let format_name = match format {
         DocumentFormat::Json => "json",
-        DocumentFormat::Ndjson => "ndjson",
+        DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => "ndjson",
         DocumentFormat::Csv { .. } => "csv",
     };
     let message = format!("The `{format_name}` payload provided is malformed: {cause}.");
@@ -159,7 +159,9 @@ impl Splitter {
     fn new(format: DocumentFormat, rules: CsvRules) -> Self {
         let inner = match format {
             DocumentFormat::Json => FormatSplitter::Json(JsonSplitter::Start),
-            DocumentFormat::Ndjson => FormatSplitter::Json(JsonSplitter::Stream),
+            DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => {
+                FormatSplitter::Json(JsonSplitter::Stream)
+            }
             DocumentFormat::Csv { delimiter } => {
                 FormatSplitter::Csv(CsvSplitter::new(delimiter, rules))
             }
@@ -254,6 +256,10 @@ pub(crate) struct RecordConverter {
 }
 
 impl RecordConverter {
+    fn set_format(&mut self, format: DocumentFormat) {
+        self.normalizer.is_input_stored = format == DocumentFormat::StoredNdjson;
+    }
+
     fn convert_record<'a>(
         &'a mut self,
         bytes: &'a [u8],

@@ -61,6 +61,7 @@ impl PayloadValidator {
     }
 
     fn validate_pending(&mut self, is_last: bool) -> Result<(), ApiError> {
+        self.converter.set_format(self.format);
         let bytes = &self.pending;
         let describe_error =
             |error| self.pending_position.describe_error(self.format, bytes, error);

@@ -432,7 +432,7 @@ impl Upload {
             DocumentFormat::Csv { .. } => {
                 check_header_case(index, self.payload.read_document(0, converter))
             }
-            DocumentFormat::Json | DocumentFormat::Ndjson => Ok(()),
+            DocumentFormat::Json | DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => Ok(()),
         }
     }
 }

@@ -368,8 +368,8 @@ impl IndexRestore<'_> {
         self.verify_upload(&created_at).await
     }
 
-    /// Fails if a task of another client has changed the copy, or deleted it: the next upload then
-    /// creates it anew, later than `created_at`.
+    /// Fails if a task of another client has changed the copy, or has deleted it and created it
+    /// anew, later than `created_at`.
     async fn verify_upload(&self, created_at: &Value) -> Result<()> {
         let copy_uid = &self.copy_uid;
         let path = format!("/tasks?indexUids={copy_uid}&limit=0");
@@ -390,7 +390,7 @@ impl IndexRestore<'_> {
     }
 
     fn build_document_upload(&self, payload: Vec<u8>) -> TaskRequest {
-        let path = format!("/indexes/{}/documents", self.copy_uid);
+        let path = format!("/cluster/restore-documents/{}", self.copy_uid);
         TaskRequest::new(Method::POST, path, "application/x-ndjson".into(), payload.into())
     }
 

@@ -441,3 +441,30 @@ async fn replay_of_small_additions_keeps_the_segment_count_bounded() -> Result<(
     assert!(index.segments().len() < 300, "{} segments", index.segments().len());
     Ok(())
 }
+
+#[tokio::test]
+async fn undo_restores_documents_that_one_upload_would_be_refused() -> Result<()> {
+    let options = create_options().with_node_count(1);
+    let cluster =
+        Cluster::start(options.with_arguments(&["--max-payload-bytes", "600000"])).await?;
+    let client = cluster.get_client(0);
+    pin_tasks(&client).await?;
+    let build_object =
+        |count| Value::from_iter((0..count).map(|key| (format!("k{key}"), json!(1))));
+    for update in [
+        // These exceed the field count and `--max-payload-bytes`.
+        json!({"id": 1, "a": build_object(40_000)}),
+        json!({"id": 1, "b": build_object(40_000)}),
+        // These exceed the path expansion.
+        json!({"id": 2, "p".repeat(900): build_object(1000), "text": " ".repeat(40_000)}),
+        json!({"id": 2, "text": ""}),
+    ] {
+        client.run_task(Method::PUT, DOCUMENTS_PATH, &json!([update])).await?;
+    }
+    let expected = client.get_json(DOCUMENTS_PATH).await?["results"].take();
+    take_backup(&cluster, 0).await?;
+    let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    undo_tasks(&cluster, 0, &[mistake_uid]).await?;
+    assert!(client.get_json(DOCUMENTS_PATH).await?["results"] == expected);
+    Ok(())
+}

@@ -220,7 +220,7 @@ fn build_request(
     };
     let (media_type, delimiter) = match format {
         DocumentFormat::Json => ("application/json", None),
-        DocumentFormat::Ndjson => ("application/x-ndjson", None),
+        DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => ("application/x-ndjson", None),
         DocumentFormat::Csv { delimiter } => ("text/csv", delimiter),
     };
     let parameters = [
