@@ -8,10 +8,11 @@ answer in 40 s.
 **Cause.** Each distinct path of the hits is compared with each name. Only the hits' bytes were charged.
 
 **Fix.** Each new path is charged for the names in `displayedAttributes` and `attributesToRetrieve` past the 256th.
+At one unit for each comparison the refusal took 19 s on a loaded machine, so the charge is four.
 
 **Test.** `work_budget::long_displayed_lists_are_charged_for_each_distinct_path`.
 
-**Cost.** Under 10,000 names, a request whose hits have about 200,000 distinct paths gets `400`.
+**Cost.** Under 10,000 names, a request whose hits have about 50,000 distinct paths gets `400`.
 
 **Leads that needed no fix.** One run each, on a loaded machine:
 

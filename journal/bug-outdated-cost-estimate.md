@@ -8,7 +8,21 @@ applier then indexed the 200 MB again for each, and tasks of other indexes waite
 **Fix.** A small queued write behind a large one is estimated again once the leader has applied that write, or
 after a lease period. In the tester's script, a task of another index now waits 0.2 s.
 
-**Test.** `cost_of_a_write_behind_a_feed_is_estimated_after_that_feed` in the simulator. It covers the wait, and
+That first fix missed a write behind a swap or a rename, and one that arrives between the
+acknowledgment of the earlier write and its application. So the leader now keeps each such change from its
+proposal until it is published. A write waits for a swap, an index update,
+a settings change or a write of 8 MiB or more. Treating all such writes as expensive was rejected on paper: a
+thousand queued price changes would be prepared one after the other.
+
+Behind a feed and a swap, another index's task waited 7 s before both fixes, and 0.5 s after.
+
+**Still open** behind feeds below 8 MiB. With a wait for those too, 2 of 300 simulator seeds failed, one of them on
+write order, and none without it. The cause was not found, so that wait was removed.
+
+A leader that is more than a lease period behind still estimates against its old version, and a new leader
+does not wait for the changes that its predecessor registered.
+
+**Test.** The `cost_of_a_write_*` scenarios of the simulator. They cover the wait, and
 not the preparation, since the simulated engine's estimate is constant.
 
 **Cost.** Such a write is acknowledged after the large one is applied, and no longer with its registration.

@@ -63,13 +63,6 @@ pub(super) struct PendingConfirmation {
     pub deadline: Instant,
 }
 
-/// Whether a write's cost was estimated after the large writes that it has waited for.
-pub(super) enum CostEstimate {
-    Current,
-    Outdated,
-    Running(#[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
-}
-
 pub(super) enum Stage {
     /// The payload has no id. Holds the time at which storing it may begin.
     Unstored(Instant),
@@ -114,7 +107,8 @@ pub(super) struct Work {
     pub sorted_at: Instant,
     pub inversion_check: Option<InversionCheck>,
     pub cost: TaskCost,
-    pub cost_estimate: CostEstimate,
+    /// The write after whose application `cost` is estimated again.
+    pub awaited_change: Option<RequestId>,
     pub listing: Listing,
     /// A lower bound of the boot time at which `QueueWrite` was appended.
     pub listed_at: Option<Duration>,
@@ -149,7 +143,7 @@ impl Entry {
             sorted_at: close_at,
             inversion_check: None,
             cost: TaskCost::Small,
-            cost_estimate: CostEstimate::Current,
+            awaited_change: None,
             listing: Listing::Unlisted,
             listed_at: None,
             stage: Stage::Ready,
@@ -179,7 +173,7 @@ impl Entry {
     pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) -> Result<(), ApiError> {
         let Arrival { submission, cost, is_late, arrived_at, deadline, responder, .. } = arrival;
         let work = &mut self.work;
-        let is_first = work.submission.is_none() || work.is_completed_by(&submission);
+        let is_first = work.is_first_attempt(&submission);
         if submission.is_heartbeat && is_first {
             drop(responder.send(Ok(WriteStatus::Incomplete)));
             return Ok(());
@@ -252,6 +246,11 @@ impl Entry {
 }
 
 impl Work {
+    /// Whether `submission` is the first attempt to bring this leader the write's content.
+    pub fn is_first_attempt(&self, submission: &Submission) -> bool {
+        self.submission.is_none() || self.is_completed_by(submission)
+    }
+
     /// Whether this write is a reservation, and `submission` is the write itself.
     pub fn is_completed_by(&self, submission: &Submission) -> bool {
         (self.intent, submission.intent) == (Intent::Reserve, Intent::Register)
@@ -295,19 +294,6 @@ impl Work {
         })
     }
 
-    /// Notes that a large write to `index_uids` precedes this one, which may rewrite its documents.
-    pub fn invalidate_cost(&mut self, index_uids: &[String]) {
-        if (self.cost, self.intent) == (TaskCost::Small, Intent::Register)
-            && self.listing != Listing::Unlisted
-            && self
-                .submission
-                .as_ref()
-                .is_some_and(|own| own.upload.is_some() && own.index_uids == index_uids)
-        {
-            self.cost_estimate = CostEstimate::Outdated;
-        }
-    }
-
     pub fn has_preparation(&self) -> bool {
         self.cost != TaskCost::Small
             && self.payload.is_some()
@@ -321,7 +307,7 @@ impl Work {
             && !self.needs_confirmation
             && self.pending_confirmation.is_none()
             && self.inversion_check.is_none()
-            && matches!(self.cost_estimate, CostEstimate::Current)
+            && self.awaited_change.is_none()
             && matches!(self.listing, Listing::Unlisted | Listing::Listed);
         let submission = self.submission.as_ref().filter(|_| is_ready)?;
         let (payload, membership_epoch) = self.payload.unzip();

@@ -8,7 +8,7 @@ use crate::json::write_separator;
 
 /// The charge for reading a document covers the comparison of its paths with this many names.
 const INCLUDED_NAME_COUNT: usize = 256;
-const COMPARED_NAME_UNITS: u64 = 1;
+const COMPARED_NAME_UNITS: u64 = 4;
 
 /// How much of the value at a path is selected.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

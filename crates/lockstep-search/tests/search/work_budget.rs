@@ -175,6 +175,6 @@ fn long_displayed_lists_are_charged_for_each_distinct_path() {
         });
         let engine =
             TestEngine::with_index(json!({"displayedAttributes": names}), documents.collect());
-        assert_eq!(fits_budget(&engine, &json!({}), 2_000_000), expected);
+        assert_eq!(fits_budget(&engine, &json!({}), 5_000_000), expected);
     }
 }

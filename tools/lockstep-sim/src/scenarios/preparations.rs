@@ -2,10 +2,17 @@
 
 use std::time::Duration;
 
-use super::client_operations::{SMALL_BYTES, create_request};
-use super::run_scenario;
-use crate::simulation::Simulation;
+use lockstep_cluster::TaskRequest;
+use lockstep_tasks::TaskOperation;
+use lockstep_types::{IndexOperation, IndexSwap};
 
+use super::client_operations::{SMALL_BYTES, create_request};
+use super::{LEASE_DURATION, WRITE_DURATION, run_scenario};
+use crate::checker::Write;
+use crate::simulation::Simulation;
+use crate::workload::VALID_INDEX;
+
+const MEDIUM_BYTES: usize = 100 << 10;
 const LARGE_BYTES: usize = 8 << 20;
 
 #[test]
@@ -41,5 +48,74 @@ fn cost_of_a_write_behind_a_feed_is_estimated_after_that_feed() {
         assert!(update.get().is_none(), "the update has kept its first estimate");
         simulation.get_process(leader).engine.set_batches_stalled(false);
         assert_eq!(simulation.wait_for_uid(&update), Ok(2));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the update has kept its first estimate")]
+fn cost_of_a_write_behind_a_medium_feed_is_estimated_after_that_feed() {
+    run_scenario(|simulation, leader, _| {
+        let deletion = simulation.hold_deletion(leader);
+        let feed = simulation.send_request(leader, create_request(), 1, MEDIUM_BYTES);
+        simulation.wait_for_queue_length(leader, 2);
+        let update = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_queue_length(leader, 3);
+        simulation.get_process(leader).engine.set_batches_stalled(true);
+        simulation.call_node(leader, |_| async move { drop(deletion) });
+        assert_eq!(simulation.wait_for_uid(&feed), Ok(1));
+        let registered_at = simulation.now;
+        assert_eq!(simulation.wait_for_uid(&update), Ok(2));
+        assert!(
+            simulation.now - registered_at > LEASE_DURATION - WRITE_DURATION,
+            "the update has kept its first estimate"
+        );
+    });
+}
+
+/// Registers task 1 on a leader that does not apply it. Only the next write waits for that.
+fn assert_one_estimate_waits(
+    simulation: &mut Simulation,
+    leader: usize,
+    operation: IndexOperation,
+) {
+    simulation.get_process(leader).engine.set_batches_stalled(true);
+    let has_body = !matches!(operation, IndexOperation::SwapIndexes { .. });
+    let mut request = TaskRequest::new(TaskOperation::Index(operation));
+    if has_body {
+        assert_eq!(simulation.run_request(leader, request, SMALL_BYTES), Ok(1));
+    } else {
+        let write = Write::new(request.clone(), None);
+        let write_id = simulation.checker.lock().writes.add_write(|_| write);
+        request.custom_metadata = Some(write_id.to_string());
+        let result = simulation.call_node(leader, |node| async move {
+            node.submit_task(request, None, || None).await
+        });
+        assert_eq!(result.unwrap().uid, 1);
+    }
+    let delayed = LEASE_DURATION - WRITE_DURATION..LEASE_DURATION + WRITE_DURATION;
+    for (uid, expected) in [(2, delayed), (3, Duration::ZERO..WRITE_DURATION)] {
+        let started_at = simulation.now;
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(uid));
+        let duration = simulation.now - started_at;
+        assert!(expected.contains(&duration), "task {uid} took {duration:?}, not {expected:?}");
+    }
+}
+
+#[test]
+fn cost_of_a_write_after_an_acknowledged_swap_is_estimated_after_that_swap() {
+    run_scenario(|simulation, leader, _| {
+        let swaps = vec![IndexSwap { indexes: ("next".into(), VALID_INDEX.into()), rename: false }];
+        assert_one_estimate_waits(simulation, leader, IndexOperation::SwapIndexes { swaps });
+    });
+}
+
+#[test]
+fn cost_of_a_write_after_acknowledged_settings_is_estimated_under_them() {
+    run_scenario(|simulation, leader, _| {
+        let operation = IndexOperation::UpdateSettings {
+            index_uid: VALID_INDEX.into(),
+            allow_index_creation: true,
+        };
+        assert_one_estimate_waits(simulation, leader, operation);
     });
 }

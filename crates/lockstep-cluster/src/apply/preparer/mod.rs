@@ -32,7 +32,7 @@ const MIN_LARGE_TASK_BYTES: u64 = 8 << 20;
 const MAX_LEASE_AGE: Duration = Duration::from_secs(30);
 
 /// The estimated work of applying a task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum TaskCost {
     /// Not worth preparing.
     Small,
@@ -114,6 +114,11 @@ impl Preparer {
         let is_applying = self.state.get_phase() == ApplierPhase::Applying;
         registered_count.saturating_sub(count_tasks(self.state.get_position()))
             * u64::from(is_applying)
+    }
+
+    /// Whether this replica has yet to publish the task `uid`.
+    pub fn is_task_pending(&self, uid: TaskUid) -> bool {
+        count_tasks(self.state.get_position()) <= uid
     }
 
     pub fn estimate_cost(&self, operation: &IndexOperation, upload: &UploadDescriptor) -> TaskCost {

@@ -4,6 +4,7 @@
 //! This file reacts to arrivals and results. [`schedule`] decides what to do next.
 
 mod arrival_delays;
+mod estimates;
 mod position;
 mod schedule;
 mod slow_submitters;
@@ -21,6 +22,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep};
 
 use self::arrival_delays::ArrivalDelays;
+use self::estimates::PendingChanges;
 use self::position::RecentTasks;
 use self::slow_submitters::SubmitterDelays;
 use super::{PayloadIds, Registrar};
@@ -28,7 +30,7 @@ use crate::apply::TaskCost;
 use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
 use crate::write::batching::BatchPacer;
-use crate::write::entry::{Arrival, CostEstimate, Entry, Listing, Outcome, Stage};
+use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
 use crate::write::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_inversion_error,
 };
@@ -61,7 +63,6 @@ enum JobResult {
     Stored(Result<(PayloadRef, u64), PayloadError>),
     Prepared(Result<(), ApiError>),
     WriteSetRead(WriteSetState),
-    CostEstimated(TaskCost),
     /// Whether the write conflicts with a later write that is registered.
     InversionChecked(bool),
 }
@@ -81,6 +82,7 @@ pub(super) struct Session<'a> {
     /// The same for unlisted writes whose submitter had yet to confirm them.
     unlisted_refusals: VecDeque<(RequestId, ApiError)>,
     recent_tasks: RecentTasks,
+    pending_changes: PendingChanges,
     arrival_delays: ArrivalDelays,
     submitter_delays: SubmitterDelays,
     /// When the writes that waited for this leader are expected to have reached it.
@@ -107,6 +109,7 @@ impl<'a> Session<'a> {
             refusals: VecDeque::new(),
             unlisted_refusals: VecDeque::new(),
             recent_tasks: RecentTasks::new(&registrar.context),
+            pending_changes: PendingChanges::default(),
             arrival_delays: ArrivalDelays::new(),
             submitter_delays: SubmitterDelays::new(),
             sorted_at: Instant::now()
@@ -194,7 +197,12 @@ impl<'a> Session<'a> {
             }
         };
         let is_positioned = self.entries[offset].work.arrival_time.is_some();
-        let result = self.entries[offset].record_arrival(arrival, close_at);
+        let entry = &mut self.entries[offset];
+        let is_first_attempt = entry.work.is_first_attempt(&arrival.submission);
+        let result = entry.record_arrival(arrival, close_at);
+        if is_first_attempt {
+            entry.work.awaited_change = self.pending_changes.find_awaited_change(&entry.work);
+        }
         if !is_positioned {
             offset = self.position_write(offset);
         }
@@ -306,6 +314,9 @@ impl<'a> Session<'a> {
             return;
         };
         let close_at = self.get_close_time();
+        if let Proposal::Register(_) = proposal {
+            self.pending_changes.record_reply(id, &reply, close_at);
+        }
         let Some(offset) = self.find_offset(id) else { return };
         let Entry { position, work } = &mut self.entries[offset];
         let status = match (proposal, reply) {
@@ -346,13 +357,6 @@ impl<'a> Session<'a> {
         let Entry { position, work } = &mut self.entries[offset];
         match result {
             JobResult::WriteSetRead(write_set) => position.write_set = write_set,
-            JobResult::CostEstimated(cost) => {
-                (work.cost, work.cost_estimate) = (cost, CostEstimate::Current);
-                position.is_slow |= cost != TaskCost::Small;
-                if cost != TaskCost::Small && matches!(work.stage, Stage::Ready) {
-                    work.stage = Stage::Unprepared;
-                }
-            }
             JobResult::InversionChecked(false) => work.inversion_check = None,
             JobResult::InversionChecked(true) => self.refuse_write(offset, build_inversion_error()),
             JobResult::Stored(Ok(payload)) => {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{DEAD_SUBMITTER_TIMEOUT, JobResult, Proposal, Session, build_queue_full_error};
 use crate::apply::TaskCost;
-use crate::write::entry::{CostEstimate, Entry, JobHandle, Listing, Stage};
+use crate::write::entry::{Entry, JobHandle, Listing, Stage};
 use crate::write::messages::{
     Intent, WriteStatus, build_abandoned_error, build_slow_submitter_error,
 };
@@ -58,6 +58,7 @@ impl<'a> Session<'a> {
         let (config, context) = (&self.registrar.config, &self.registrar.context);
         let timestamp = context.clock.get_time_micros();
         self.refuse_expired_writes();
+        self.refresh_estimates();
         let next_timer_at = self.expire_timers();
         let is_throttled = self.pacer.is_throttled(self.registrar.preparer.count_unapplied_tasks());
         let decisions = self.propose_ready_writes(timestamp, is_throttled);
@@ -102,6 +103,7 @@ impl<'a> Session<'a> {
         }
         let delay = match self.entries.is_empty() {
             _ if is_throttled || self.pacer.unbatched_task_count > 0 => PACING_INTERVAL,
+            _ if self.entries.iter().any(|it| it.work.awaited_change.is_some()) => PACING_INTERVAL,
             false => config.raft.heartbeat_interval,
             true => config.maintenance_interval,
         };
@@ -165,12 +167,7 @@ impl<'a> Session<'a> {
                     }
                 }
             }
-            if works[offset].cost == TaskCost::Large {
-                let submission = works[offset].submission.clone().expect("it has a record");
-                works[offset + 1..]
-                    .iter_mut()
-                    .for_each(|work| work.invalidate_cost(&submission.index_uids));
-            }
+            self.pending_changes.record_proposal(&mut works, offset);
             self.pacer.record_registration();
             self.commands.push((Command::RegisterTask(record.into()), Proposal::Register(id)));
             true
@@ -186,7 +183,6 @@ impl<'a> Session<'a> {
         if is_first {
             self.start_inversion_check(offset);
         }
-        self.start_estimating_cost(offset);
         let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
         match self.entries[offset].work.stage {
             Stage::Unstored(_) if is_listed && allowance.store_count == 0 => {}
@@ -194,6 +190,7 @@ impl<'a> Session<'a> {
                 allowance.store_count -= usize::from(is_listed);
                 self.start_storing(offset);
             }
+            Stage::Unprepared if self.entries[offset].work.awaited_change.is_some() => {}
             Stage::Unprepared if is_first => self.start_preparing(offset, decision.has_waiters),
             _ => {}
         }
@@ -244,25 +241,6 @@ impl<'a> Session<'a> {
         let (job, handle) = abortable(job.map(move |result| (id, result)));
         self.jobs.push(job.boxed());
         handle
-    }
-
-    /// Replaces an outdated estimate once the large writes before it are applied.
-    fn start_estimating_cost(&mut self, offset: usize) {
-        let (preparer, work) = (&self.registrar.preparer, &self.entries[offset].work);
-        let is_large_proposal =
-            |other: &Entry| other.position.is_proposed && other.work.cost == TaskCost::Large;
-        if !matches!(work.cost_estimate, CostEstimate::Outdated)
-            || self.entries[..offset].iter().any(is_large_proposal)
-        {
-            return;
-        }
-        let submission = work.submission.clone().expect("it has a payload");
-        let estimate = async move {
-            preparer.wait_for_registered_tasks().await;
-            JobResult::CostEstimated(submission.estimate_cost(preparer))
-        };
-        let handle = JobHandle(self.start_job(offset, estimate));
-        self.entries[offset].work.cost_estimate = CostEstimate::Running(handle);
     }
 
     fn start_storing(&mut self, offset: usize) {
