@@ -19,3 +19,4 @@ once more. Not measured.
 **Follow-up.** Another model tester found that `P1,"Pro" kit,1` counted as open, so a later inch mark
 refused the file. A record that is a complete row is no longer closed by one whose quote has an
 explanation in its own line (`complete_rows_with_faulty_quotes_are_not_joined`).
+[One rule](bug-misquoted-cell-bounds.md) has since replaced these cases.

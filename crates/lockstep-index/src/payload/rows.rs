@@ -156,7 +156,12 @@ fn split_records(
             }
             Err(error) if splitter.can_skip_line() => {
                 let start = offset;
-                offset += measure_invalid_record(&bytes[start..], options.format);
+                let row_length = match &mut splitter.inner {
+                    FormatSplitter::Csv(splitter) => splitter.measure_row(&bytes[start..]),
+                    _ => None,
+                };
+                offset += row_length
+                    .unwrap_or_else(|| measure_invalid_record(&bytes[start..], options.format));
                 (start..offset, Some(Box::new(error)))
             }
             Err(error) => return Err(describe_error(error)),

@@ -189,7 +189,7 @@ fn a_byte_order_mark_overrides_the_charset_for_any_chunking() {
 }
 
 /// Returns each row's line with its document, or with its text if it is invalid.
-fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
+pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
     let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
     let mut rows = Vec::new();
     read_payload_rows(
@@ -227,6 +227,15 @@ fn the_row_reader_continues_after_invalid_rows() {
             (7, valid(r#"{"id":"E","price":2.5}"#)),
         ]
     );
+    // The last line may be inside the unclosed cell, so it shows no decimal mark either.
+    assert_eq!(
+        list_rows(CSV, b"id;Preis\r\nA;1.234\r\n\r\nB;x\r\n\"C;1\r\n\xd6;1\r\nE;2,5"),
+        [
+            (2, invalid("A;1.234")),
+            (4, invalid("B;x")),
+            (5, invalid("\"C;1\r\n\u{fffd};1\r\nE;2,5"))
+        ]
+    );
     assert_eq!(
         list_rows(Ndjson, b"{\"id\":1\nx\n{\"id\": 3}"),
         [(1, invalid("{\"id\":1")), (2, invalid("x")), (3, valid("{\"id\":3}"))]
@@ -243,9 +252,7 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
         "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nnuts, bolts\",Brenner",
         "K1,\"Hose 1/2\" kit with\nB1,2 sets,front\nthread 3/4\"\",Brenner",
         "K1,\"Kit with\nB1,2 sets,front\n3\" pipe and \"Pro\"\",Brenner",
-        "K1,\"Kit for 15\"\nB1,2 sets,front\nnuts, size 8\",Brenner",
         "K1,Brenner,\"Kit for 15\"\nB1,2 sets,front\nthread 3/4\"\"",
-        "K1,\"Kit \"Pro\"\nB1,2 sets,front\nnuts, size 8\",Brenner",
         "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nnuts, bolts\",Brenner",
         "K1,\"Kit:\nB1,15\" disc,front\nB2,2 sets,rear\nand bolts\",Brenner",
         "K1,\"Kit for 15\" wheels:\nB1,disc 15\",front\nB2,2 sets,rear\nand bolts\",Brenner",
@@ -259,6 +266,18 @@ fn no_line_inside_a_misquoted_cell_becomes_a_row() {
             Ok(r#"{"id":"A2","name":"Wiper 22\"","brand":"Ate"}"#.to_owned()),
         ];
         assert_eq!(rows, expected);
+    }
+    // Either `8"` or `22"` is an inch mark, so the line of A2 may be inside the cell too.
+    for first_line in ["K1,\"Kit for 15\"", "K1,\"Kit \"Pro\""] {
+        let invalid_row =
+            format!("{first_line}\nB1,2 sets,front\nnuts, size 8\",Brenner\nA2,Wiper 22\",Ate");
+        let file = format!("id,name,brand\nA1,\"Pad, 5\",Ate\n{invalid_row}\nA3,Nut,Ate\n");
+        let expected = [
+            (2, Ok(r#"{"id":"A1","name":"Pad, 5","brand":"Ate"}"#.to_owned())),
+            (3, Err(invalid_row)),
+            (7, Ok(r#"{"id":"A3","name":"Nut","brand":"Ate"}"#.to_owned())),
+        ];
+        assert_eq!(list_rows(CSV, file.as_bytes()), expected);
     }
     for next_row in ["", "\nA2,Wiper 22\",Ate"] {
         let file = format!("id,brand,name\nK1,Brenner,\"Kit 15\" wide:\nB1,2,front\n\"{next_row}");
@@ -390,5 +409,38 @@ fn a_decimal_comma_in_a_string_column_removes_the_default_point() {
     assert_refused("id,price:number,deposit\nA,1.049 €,\"2,50 €\"", "1.049 or 1049", 2);
     for rows in ["A,1.049,2,\"1,2\"", "A,1.049,2.5,\"10,12\""] {
         ingest_payload(CSV, &format!("id,weight:number,price:number,sizes\n{rows}")).unwrap();
+    }
+}
+
+#[test]
+fn a_list_of_numbers_is_no_decimal_comma() {
+    for list in ["2018,2019", "1234567,7654321"] {
+        let documents = ingest_payload(CSV, &format!("id,weight:number,years\nA,1.250,\"{list}\""));
+        assert_eq!(
+            documents.unwrap(),
+            [format!(r#"{{"id":"A","weight":1.250,"years":"{list}"}}"#)]
+        );
+    }
+}
+
+#[test]
+fn spaces_do_not_hide_ditto_marks() {
+    assert_refused("id, brand, price\nB, \", 1.50\nC, \", 2.50\n", "ditto mark", 2);
+    assert_refused("id,brand,price\nB,\" ,1.50\nC,\",2.50\n", "ditto mark", 2);
+}
+
+#[test]
+fn padded_text_does_not_hide_joined_rows() {
+    for price in [" $-   ", " POA ", " $(3.50)"] {
+        let payload =
+            format!("id,name,price\nA,\"Pad, $1.50 \nC,Disc,{price}\nB,Hose 1/2\", $2.50 \n");
+        assert_refused(&payload, "probably not closed", 2);
+    }
+}
+
+#[test]
+fn an_english_subtotal_is_no_document() {
+    for label in ["4711 Total", "BP-100 Total", "Total page 2"] {
+        assert_refused(&format!("id,stock\n4711,5\n{label},5\n"), "row of totals", 3);
     }
 }

@@ -71,6 +71,10 @@ async fn a_faulty_quote_does_not_reject_many_valid_rows() -> Result<()> {
     let content = build_file("A0,\"Hose, size 10\",5", last_row);
     let rejects = import_valid_rows(&shop, content.as_bytes(), "--index new").await?;
     assert_eq!(String::from_utf8(rejects)?, format!("id,name,price\n{last_row}\n"));
+    let first_row = "A0,\"Kit \"Pro\", black\",5";
+    let content = build_file(first_row, "C1,Pipe 3/4\",5");
+    let rejects = import_valid_rows(&shop, content.as_bytes(), "--index nested").await?;
+    assert_eq!(String::from_utf8(rejects)?, format!("id,name,price\n{first_row}\n"));
     let content = build_file("A0,\"Hose, size 10\", 5", "C1,Typ Pro\",5");
     assert!(shop.import("a.csv", content, "--index valid").await?.contains("Imported 32 "));
 
@@ -79,7 +83,6 @@ async fn a_faulty_quote_does_not_reject_many_valid_rows() -> Result<()> {
     for (first, last) in [
         ("A0,\"Hose,5", "C1,Pipe 3/4\",5"),
         ("A0,\"Hose,5", "C1,Pipe,5\""),
-        ("A0,\"Kit \"Pro\", black\",5", "C1,Pipe 3/4\",5"),
         ("A0,\"Hose, size 10\",5", "Pro\",5"),
     ] {
         let content = build_file(first, last) + "D1,Nut,1\n";
@@ -112,4 +115,22 @@ async fn an_unpaired_quote_does_not_skip_the_valid_elements_of_an_array() -> Res
 async fn a_title_of_two_lines_is_named_as_the_cause() -> Result<()> {
     let content = "# Exported: 2025-11-08\n# Source: Brenner\nid,name\nA1,Pad\n";
     Shop::start().await?.assert_refused(content, "--index new", "title above the header").await
+}
+
+#[tokio::test]
+async fn an_undecided_number_of_a_rejects_file_does_not_replace_text() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index mixed --update");
+    let documents =
+        json!([{"id": "A", "price": 5}, {"id": "B", "price": "from 999"}, {"id": "C", "price": 7}]);
+    shop.store_documents("mixed", documents).await?;
+    let rejects = import_valid_rows(&shop, b"id,price\nA,6\nB,\"1,049\"\n", flags).await?;
+    shop.assert_refused(&String::from_utf8(rejects)?, flags, "two possible values").await
+}
+
+#[tokio::test]
+async fn a_decimal_point_overrides_an_earlier_comma_in_a_string_column() -> Result<()> {
+    let content = b"id,sizes,weight:number\nA,\"10,12\",0.5\nB,8,1.250,x\n";
+    let rejects = import_valid_rows(&Shop::start().await?, content, "--index new").await?;
+    assert_eq!(rejects, b"id,sizes,weight:number\nB,8,1.250,x\n");
+    Ok(())
 }

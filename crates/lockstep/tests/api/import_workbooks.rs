@@ -336,3 +336,32 @@ async fn decimals_groups_and_text_keep_their_format_in_an_id() -> Result<()> {
     assert_eq!(shop.list_values("new", "price").await?[1], 3.046);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_number_cell_does_not_become_text_among_booleans_and_words() -> Result<()> {
+    let shop = Shop::start().await?;
+    let documents = json!([{"id": "A1", "stock": false}, {"id": "A2", "stock": "on request"}]);
+    shop.store_documents("flags", documents).await?;
+    let workbook = build_workbook(|sheet| Ok(sheet.write_column(1, 2, [1, 0])?))?;
+    shop.assert_file_refused("a.xlsx", workbook, "--index flags --update", "is no boolean").await
+}
+
+#[tokio::test]
+async fn a_mask_that_groups_thousands_keeps_numbers_of_any_length() -> Result<()> {
+    let shop = Shop::start().await?;
+    for format_code in [r"[>=1000]0\.000;0", r"0\.000", r"#\.000", r"0\,000"] {
+        let workbook = build_formatted_workbook(1, format_code, [950.0, 1_250_990.0])?;
+        shop.import("a.xlsx", workbook, "--index new --replace --map price=price:number").await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!([950, 1_250_990]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_column_of_decimal_ids_keeps_its_format() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_formatted_workbook(0, "00.0000", [13.046, 3.0])?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["13.0460", "03.0000"]));
+    Ok(())
+}

@@ -3,6 +3,7 @@
 mod converter;
 mod header;
 mod quote_errors;
+mod quote_scan;
 mod respelling;
 mod row_checks;
 mod row_parser;
@@ -128,6 +129,15 @@ impl CsvSplitter {
             header.assume_decimal_points();
         }
         Ok(Token::Separator(length))
+    }
+
+    /// Returns the length of the row that begins `input` if its quoted cells are closed, even if
+    /// `read_token` refuses it.
+    pub fn measure_row(&mut self, input: &[u8]) -> Option<usize> {
+        let rules = std::mem::replace(&mut self.parser.rules, CsvRules::Workbook);
+        let length = self.parser.parse_row(input, true).ok().flatten();
+        self.parser.rules = rules;
+        length
     }
 
     /// Configures the parser for the header row, or returns a token if `input` begins with none.

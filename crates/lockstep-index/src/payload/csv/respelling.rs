@@ -35,7 +35,8 @@ pub(in crate::payload) fn respell_row<'a>(
     let mut parser = header.create_parser();
     if parser.parse_row(row, true).is_err() || parser.get_cell_count() != header.columns.len() {
         let cells = row.split(|byte| [header.delimiter, b'"', b'\r', b'\n'].contains(byte));
-        let has_comma = header.has_decimal_comma || header.has_text_decimal_comma;
+        let has_comma = header.has_decimal_comma
+            || (header.has_text_decimal_comma && !header.has_decimal_point);
         let mut numbers = cells.filter(|_| has_comma).filter_map(parse_ambiguous);
         return match numbers.find(|(text, ..)| select_default_mark(text).is_some()) {
             None => Ok(row.into()),

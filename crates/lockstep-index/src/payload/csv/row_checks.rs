@@ -35,7 +35,7 @@ const TOTALS_QUALIFIERS: &str = "amount|value|net|gross|netto|brutto|item|items|
     part|parts|product|products|article|articles|artikel|positions|positionen|records|pcs|ht|ttc|\
     pc|piece|pieces|unit|units|qty|sku|skus|entries|stück|stueck|stk|stck|st|pos|teile|zeilen|\
     pièce|pièces|pce|unités|lignes|références|pezzi|pz|articoli|piezas|unidades|uds|artículos|\
-    peças|itens|stuks|artikelen|szt|ks|kpl|db|adet|шт";
+    peças|itens|stuks|artikelen|szt|ks|kpl|db|adet|шт|page|seite|pagina|página";
 
 /// The labels that are also brands, or prefixes of part numbers.
 const BRAND_LABELS: [&str; 6] = ["total", "sum", "suma", "summa", "soma", "somma"];
@@ -130,7 +130,8 @@ fn is_totals_label(label: &str) -> bool {
     }
     let is_brand = |word: &str| BRAND_LABELS.iter().any(|brand| brand.eq_ignore_ascii_case(word));
     let mut outer_words = [words.next(), words.next_back()].into_iter().flatten();
-    if outer_words.any(|word| is_known(word) && !is_brand(word)) {
+    // The Subtotal command of Excel appends ` Total` to the value of a group.
+    if label.ends_with(" Total") || outer_words.any(|word| is_known(word) && !is_brand(word)) {
         return true;
     }
     if label.bytes().any(|byte| byte.is_ascii_digit()) {

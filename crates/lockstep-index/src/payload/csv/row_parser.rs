@@ -135,10 +135,20 @@ impl RowParser {
                 .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
                 .count()
         };
+        // Beside a padded cell such as ` $-   `, a space after a delimiter is no sign of prose.
+        let has_padded_cell = self.iterate_cell_bytes().any(|cell| {
+            matches!(cell, [b' ', .., b' '])
+                && !cell.trim_ascii().is_empty()
+                && memchr::memchr2(b'\r', b'\n', cell).is_none()
+        });
         let count_with_padding = |line: &[u8]| {
             let parts = line.split(|&byte| byte == self.delimiter).skip(1);
             parts
-                .filter(|part| part.starts_with(b" ") == self.skips_space || is_padded_amount(part))
+                .filter(|part| {
+                    has_padded_cell
+                        || part.starts_with(b" ") == self.skips_space
+                        || is_padded_amount(part)
+                })
                 .count()
         };
         let is_version_3 = self.rules == CsvRules::Version3;
@@ -175,8 +185,9 @@ impl RowParser {
     /// Whether the quotes around `cell` are each a whole cell in `column` of a complete row.
     fn is_between_ditto_marks(&self, column: usize, cell: &[u8]) -> bool {
         let is_boundary = |byte: &u8| [self.delimiter, b'\r', b'\n'].contains(byte);
-        if !(cell.first().is_some_and(is_boundary) && cell.last().is_some_and(is_boundary))
-            || cell.iter().all(is_boundary)
+        let mut bytes = cell.iter().filter(|byte| **byte != b' ' || is_boundary(byte));
+        if !(bytes.next().is_some_and(is_boundary) && bytes.next_back().is_some_and(is_boundary))
+            || bytes.all(is_boundary)
         {
             return false;
         }

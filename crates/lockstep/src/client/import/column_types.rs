@@ -117,7 +117,11 @@ impl UntypedColumn<'_> {
                  '{name}={attribute}:string')"
             ));
         }
-        let text = find_text(json)?;
+        // A number or boolean cell has a `suffix` only if the stored values have the other type.
+        let text = find_text(json).or(self.suffix.and((json != "null").then_some(json)))?;
+        if is_undecided_number(text) {
+            return Some(format!("{json:.100} names two possible values of a number (keep one)"));
+        }
         if is_abbreviated_integer(text) {
             return Some(format!(
                 "{json:.100} is probably a long code whose digits a spreadsheet has dropped (export \
@@ -165,6 +169,13 @@ fn find_text(json: &str) -> Option<&str> {
 
 fn is_boolean(text: &str) -> bool {
     text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false")
+}
+
+/// Whether `text` is the `1.049 or 1049` that a rejects file has for an ambiguous number.
+fn is_undecided_number(text: &str) -> bool {
+    text.split_once(" or ").is_some_and(|(first, second)| {
+        first.parse::<f64>().is_ok() && first.replace('.', "") == second.replace('.', "")
+    })
 }
 
 /// Whether `text` has one or two digits after its last decimal mark.

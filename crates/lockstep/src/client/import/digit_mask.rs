@@ -1,6 +1,6 @@
 //! Number formats that make a cell a code, whose leading zeros and separators exist only there.
 
-use lockstep_index::{NumberSpelling, parse_number_spelling};
+use lockstep_index::parse_number_spelling;
 
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
@@ -143,14 +143,21 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
         return None;
     }
     let is_grouped = !tokens[first..last].iter().all(is_digit);
+    let (prefix, suffix) = (join_literals(&tokens[..first]), join_literals(&tokens[last + 1..]));
     let kind = classify_format(
-        &join_literals(&tokens[..first]),
-        &join_literals(&tokens[last + 1..]),
+        &prefix,
+        &suffix,
         required_count > 1 || tokens[first..last].iter().any(is_separator),
         is_grouped,
     );
     // A primary key keeps the groups of `###\.###`, but not those of a quantity's `#\ ##0`.
     let kind = kind.or((is_grouped && required_count == 0).then_some(FormatKind::Amount))?;
+    // `0\.000` can group the thousands of an amount. Only the format decides, never the value.
+    let may_be_amount = kind == FormatKind::Code
+        && required_count <= 4
+        && last_group_length == 3
+        && matches!(tokens[first..=last], [.., Token::Literal('.' | ','), _, _, _])
+        && parse_number_spelling(format!("{prefix}1.000{suffix}").trim()).is_some();
     let (mut digits, mut reversed_text) = (digits.chars().rev(), String::new());
     for (position, token) in tokens.into_iter().enumerate().rev() {
         match token {
@@ -163,10 +170,6 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
         }
     }
     let text = String::from_iter(reversed_text.trim().chars().rev());
-    // `0\.000` can group the thousands of an amount.
-    let may_be_amount = kind == FormatKind::Code
-        && required_count <= 4
-        && matches!(parse_number_spelling(&text), Some(NumberSpelling::Ambiguous { .. }));
     Some((text, if may_be_amount { FormatKind::Ambiguous } else { kind }))
 }
 

@@ -120,8 +120,10 @@ fn read_values(
             && has_exact_digits(*number)
         {
             let (format_code, digits) = (&format.format_code, format_cell(&value));
-            if let Some(text) = pad_decimal(&digits, format_code).filter(|text| *text != digits) {
-                cells.padded_decimals.insert((row, column), text);
+            if let Some(text) = pad_decimal(&digits, format_code) {
+                let column_format = (column, format_code.clone());
+                masked_cells.push((row, column_format, text.clone(), FormatKind::Amount));
+                cells.padded_decimals.extend((text != digits).then_some(((row, column), text)));
             }
             if let Some((text, kind)) = apply_digit_mask(&digits, format_code) {
                 masked_cells.push((row, (column, format_code.clone()), text, kind));

@@ -1,0 +1,13 @@
+# Spaces hid joined rows
+
+**Found** by an independent model tester of supplier files. Ditto marks beside spaces, or ` $-   ` after
+a stray quote, joined rows silently.
+
+**Cause.** The checks took those spaces for prose.
+
+**Fix.** Spaces around a ditto mark are ignored. In a row with a padded cell, every delimiter counts.
+Both need version 3.
+
+**Test.** `spaces_do_not_hide_ditto_marks`, `padded_text_does_not_hide_joined_rows`.
+
+**Cost.** Beside a padded cell, prose whose lines each have the cell count of the header is refused.
