@@ -23,4 +23,5 @@ Counting conditions while parsing was rejected on paper: it bounds only the firs
 `large_deletion_filters_are_parsed_a_few_at_a_time` and
 `the_queries_of_a_multi_search_share_the_filter_of_their_token`.
 
-**Cost.** By default about 4 MB of large reads execute at once, and the others wait in order of arrival.
+**Cost.** By default about 4 MB of large reads execute at once, and the others wait
+([bug-large-reads-block-other-keys.md](bug-large-reads-block-other-keys.md)).

@@ -34,7 +34,7 @@ use crate::executor::yield_to_io;
 use crate::response::{ApiResult, api_error};
 
 /// How long a search may wait for a permit.
-const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
+pub(crate) const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 /// Twice the capacity, with one retry of each refusal, takes 2.4 to 3.3.
 const REFUSALS_PER_ADMISSION: usize = 4;
 const MAX_REFUSAL_BURST: usize = 4096;
@@ -247,11 +247,19 @@ async fn wait_for_permits(
     permit_count: u32,
     deadline: Instant,
 ) -> ApiResult<SemaphorePermit<'_>> {
-    match tokio::time::timeout_at(deadline, semaphore.acquire_many(permit_count)).await {
-        Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
-        Err(_) => Err(api_error!(
+    let permit = wait_until_deadline(semaphore.acquire_many(permit_count), deadline).await?;
+    Ok(permit.expect("the semaphore is never closed"))
+}
+
+/// Refuses the search unless `admission` completes by `deadline`.
+pub(crate) async fn wait_until_deadline<T>(
+    admission: impl Future<Output = T>,
+    deadline: Instant,
+) -> ApiResult<T> {
+    tokio::time::timeout_at(deadline, admission).await.map_err(|_| {
+        api_error!(
             ErrorCode::TooManySearchRequests,
             "This node is overloaded: the search did not start within {MAX_WAIT_DURATION:?}."
-        )),
-    }
+        )
+    })
 }

@@ -21,6 +21,7 @@ pub(crate) struct Usage {
     /// Changed only under the lock of the search queue.
     pub(super) waiting_search_count: AtomicUsize,
     pub(super) search_permits: OnceLock<Semaphore>,
+    pub(super) parse_permits: OnceLock<Semaphore>,
 }
 
 /// Counts one use of a resource until it is dropped.

@@ -1,13 +1,17 @@
 //! The execution of a read on this node, and the headers of its response.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::HeaderName;
 use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
 use lockstep_types::ErrorCode;
+use tokio::time::Instant;
 
 use super::forwarded;
 use crate::Api;
+use crate::admission::wait_until_deadline;
 use crate::auth::Access;
 use crate::request::body::JSON_CONTENT_TYPE;
 use crate::request::{ReadContext, ReadFunction, Request};
@@ -25,6 +29,8 @@ pub(super) struct HttpRead<'a> {
     pub access: ApiResult<Access>,
     pub body: Bytes,
     pub execute: Option<ReadFunction>,
+    /// How long a large read may wait for the parse budget and for admission together.
+    pub wait_timeout: Duration,
 }
 
 impl ReadExecutor for HttpRead<'_> {
@@ -35,7 +41,7 @@ impl ReadExecutor for HttpRead<'_> {
     }
 
     async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Response> {
-        let Self { api, request, access, body, execute } = self;
+        let Self { api, request, access, body, execute, wait_timeout } = self;
         // The keys may have become current while the read waited.
         if access.is_err() {
             *access = request.authorize(api);
@@ -44,9 +50,22 @@ impl ReadExecutor for HttpRead<'_> {
             Ok(access) => &*access,
             Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
         };
-        let _parse_permit = api.parse_budget.acquire_permit(&request.head, body.len()).await;
-        let permit = match request.acquire_search_permit(api, gate.has_waited()).await {
-            Ok(permit) => permit,
+        let admission = request.acquire_search_permit(api, gate.has_waited());
+        let acquire_permits = async {
+            let (sender, deadline) =
+                (request.credential.get_sender(), Instant::now() + *wait_timeout);
+            let parse_permit = api
+                .parse_budget
+                .acquire_read_permit(sender, &request.head, body.len(), deadline)
+                .await?;
+            let permit = match parse_permit {
+                Some(_) => wait_until_deadline(admission, deadline).await??,
+                None => admission.await?,
+            };
+            ApiResult::Ok((parse_permit, permit))
+        };
+        let permits = match acquire_permits.await {
+            Ok(permits) => permits,
             Err(error) if error.code == ErrorCode::TooManySearchRequests => {
                 return LocalOutcome::Overloaded(error);
             }
@@ -70,7 +89,7 @@ impl ReadExecutor for HttpRead<'_> {
                 }
             }
         };
-        drop(permit);
+        drop(permits);
 
         let mut response = result
             .and_then(|json| api.search_admission.admit_response(json))

@@ -6,14 +6,17 @@ mod local;
 mod options;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use lockstep_cluster::read::build_unavailable_error;
 use lockstep_cluster::read::{ForwardTerms, ReadMode};
 use lockstep_cluster::scrub::SampledVersion;
 pub(crate) use options::MIN_TASK_PARAMETERS;
+use tokio::time::Instant;
 
 use crate::Api;
+use crate::admission::MAX_WAIT_DURATION;
 use crate::config::MAX_REQUEST_BODY_BYTES;
 use crate::request::{ReadContext, ReadParser, ReadPlan, Request};
 use crate::response::ApiResult;
@@ -22,20 +25,24 @@ use crate::response::ApiResult;
 /// parsed filter can have 170 times the size of its text.
 const MAX_RETAINED_REQUEST_BYTES: usize = 1024;
 
+/// Also returns how much longer the read may wait for permits.
 async fn parse_read(
     api: &Api,
     request: &mut Request,
     parse: ReadParser,
-) -> ApiResult<(Bytes, ReadPlan)> {
+) -> ApiResult<(Bytes, ReadPlan, Duration)> {
     request.validate_head()?;
     let body = match request.route.content_types {
         [] => Bytes::new(),
         _ => request.body.read_json_text(MAX_REQUEST_BODY_BYTES).await?,
     };
     request.check_search_capacity(api)?;
-    let _permit = api.parse_budget.acquire_permit(&request.head, body.len()).await;
+    let (sender, deadline) = (request.credential.get_sender(), Instant::now() + MAX_WAIT_DURATION);
+    let _permit =
+        api.parse_budget.acquire_read_permit(sender, &request.head, body.len(), deadline).await?;
+    let wait_timeout = deadline.saturating_duration_since(Instant::now());
     let plan = parse(request, &body)?;
-    Ok((body, plan))
+    Ok((body, plan, wait_timeout))
 }
 
 pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadParser) -> ApiResult {
@@ -54,10 +61,10 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
         }
         access => Ok(access?),
     };
-    let parsed = parse_read(api, request, parse).await.and_then(|(body, plan)| {
-        Ok((body, options::resolve_options(request, &plan, mode)?, plan.execute))
+    let parsed = parse_read(api, request, parse).await.and_then(|(body, plan, wait_timeout)| {
+        Ok((body, options::resolve_options(request, &plan, mode)?, plan.execute, wait_timeout))
     });
-    let (body, options, execute) = match parsed {
+    let (body, options, execute, wait_timeout) = match parsed {
         Ok(parsed) => parsed,
         Err(error) => return access.and(Err(error)),
     };
@@ -73,7 +80,8 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     } else {
         execute
     };
-    let mut read = local::HttpRead { api, request, access, body, execute: Some(execute) };
+    let mut read =
+        local::HttpRead { api, request, access, body, execute: Some(execute), wait_timeout };
     match terms {
         None => replica.reads.serve_read(&mut read, options).await,
         Some(terms) => {
