@@ -4,9 +4,6 @@
 use std::collections::HashSet;
 use std::io;
 
-use croaring::Bitmap;
-
-use crate::filter::Filter;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{
@@ -42,14 +39,14 @@ pub(super) fn build_filter_segment(
     build_segment(files, index, (primary_key, rules), documents)
 }
 
-/// Returns the positions in `states` that match each of `filters`, whichever attributes of `index`
-/// are filterable. The filters read only `paths`, and a state has only the fields that overlap them.
-pub(super) fn match_states(
+/// Builds a segment for filters that read only `paths`, whichever attributes of `index` are
+/// filterable. The ordinals are the positions in `states`, which have only the fields that overlap `paths`.
+pub(super) fn build_state_segment(
     files: &FileStore,
     index: &IndexView,
-    (filters, paths): (&[Filter], &[String]),
+    paths: &[String],
     states: &[String],
-) -> io::Result<Vec<Bitmap>> {
+) -> io::Result<SegmentView> {
     // A segment needs ids, and no filter may read them.
     let names = HashSet::<_>::from_iter(paths.iter().map(|path| get_top_level_name(path)));
     let key = (0u32..).map(|number| number.to_string()).find(|key| !names.contains(&**key));
@@ -63,8 +60,7 @@ pub(super) fn match_states(
     let filter = FilterFeatures { equality: true, comparison: true };
     let features = FilterableFeatures { facet_search: false, filter };
     let rule = FilterableRule::Patterns { attribute_patterns: paths.to_vec(), features };
-    let segment = build_segment(files, index, (&key, vec![rule]), &documents)?;
-    Ok(filters.iter().map(|filter| filter.bind_segment(&segment).evaluate()).collect())
+    build_segment(files, index, (&key, vec![rule]), &documents)
 }
 
 fn build_segment(

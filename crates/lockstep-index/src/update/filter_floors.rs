@@ -7,14 +7,31 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use super::detached_filter::match_states;
+use super::detached_filter::build_state_segment;
 use super::past_state::PastState;
 use crate::IndexView;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::storage::FileStore;
 use crate::versioning::{ArrivalRange, FeedFloor, WriteVersion};
+
+/// A task keeps parsed filters until the paths of their conditions have this many bytes. Only braces,
+/// in which each condition repeats their path, can make that more than the text of the filters.
+const MAX_PARSED_PATH_BYTES: usize = 16 << 20;
+
+fn parse_floor_filter(floor: &FeedFloor) -> Option<Filter> {
+    parse_deletion_filter(&floor.read_filter()?).ok()
+}
+
+fn count_path_bytes(filter: &Filter) -> usize {
+    let mut byte_count = 0;
+    let _ = filter.visit_paths(|path, _| {
+        byte_count += path.len();
+        Ok(())
+    });
+    byte_count
+}
 
 /// Returns the distinct paths that `filter` reads, ascending.
 pub(super) fn list_filter_paths(filter: &Filter) -> Vec<String> {
@@ -32,8 +49,8 @@ pub(super) struct FilterGroup {
     pub paths: Vec<String>,
     pub floors: Vec<FeedFloor>,
     pub newest_version: WriteVersion,
-    /// In the order of `floors`.
-    filters: Vec<Filter>,
+    /// In the order of `floors`. One beyond `MAX_PARSED_PATH_BYTES` is parsed for each evaluation.
+    filters: Vec<Option<Filter>>,
     /// The indexes in `floors` whose filters match each evaluated state.
     matches: RwLock<HashMap<String, Arc<[usize]>>>,
 }
@@ -81,19 +98,23 @@ pub(super) struct FilterFloors {
     arrivals: BTreeMap<(WriteVersion, u64), ArrivalRange>,
     /// The last of `arrivals` at each version.
     last_arrivals: BTreeMap<WriteVersion, u64>,
+    /// Held while a thread has a filter that `groups` do not keep.
+    parse_lock: Mutex<()>,
 }
 
 impl FilterFloors {
     /// Collects the floors of `index` that can affect a task whose oldest write has `version`.
     pub fn new(index: &IndexView, version: Option<WriteVersion>) -> Self {
         let (state, mut groups) = (&index.metadata.versions, BTreeMap::<_, FilterGroup>::new());
+        let mut available_bytes = MAX_PARSED_PATH_BYTES;
         for floor in state.iterate_feed_floors(version).filter(|_| state.keeps_history()) {
-            let filter = floor.read_filter().and_then(|json| parse_deletion_filter(&json).ok());
-            let Some(filter) = filter else { continue };
+            let Some(filter) = parse_floor_filter(floor) else { continue };
             let group = groups.entry(list_filter_paths(&filter)).or_default();
             group.newest_version = group.newest_version.max(floor.version);
             group.floors.push(floor.clone());
-            group.filters.push(filter);
+            let remaining_bytes = available_bytes.checked_sub(count_path_bytes(&filter));
+            available_bytes = remaining_bytes.unwrap_or(available_bytes);
+            group.filters.push(remaining_bytes.map(|_| filter));
         }
         let groups =
             Vec::from_iter(groups.into_iter().map(|(paths, group)| FilterGroup { paths, ..group }));
@@ -115,7 +136,7 @@ impl FilterFloors {
         self.groups.push(FilterGroup {
             paths: list_filter_paths(&filter),
             floors: vec![FeedFloor::default()],
-            filters: vec![filter],
+            filters: vec![Some(filter)],
             ..FilterGroup::default()
         });
     }
@@ -161,8 +182,14 @@ impl FilterFloors {
         for (group_index, states) in states.into_iter().unique().into_group_map() {
             let group = &self.groups[group_index];
             let mut matches = vec![Vec::new(); states.len()];
-            let positions = match_states(files, index, (&group.filters, &group.paths), &states)?;
-            for (floor_index, positions) in positions.iter().enumerate() {
+            let segment = build_state_segment(files, index, &group.paths, &states)?;
+            let evaluate_filter = |filter: &Filter| filter.bind_segment(&segment).evaluate();
+            for (floor_index, filter) in group.filters.iter().enumerate() {
+                let positions = filter.as_ref().map(evaluate_filter).unwrap_or_else(|| {
+                    let _guard = self.parse_lock.lock();
+                    let filter = parse_floor_filter(&group.floors[floor_index]);
+                    evaluate_filter(&filter.expect("`new` has parsed the filter"))
+                });
                 positions.iter().for_each(|position| matches[position as usize].push(floor_index));
             }
             group

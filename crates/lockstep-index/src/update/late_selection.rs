@@ -9,7 +9,7 @@ use lockstep_types::TimestampMicros;
 use super::change::DocumentChange;
 use super::conflicts::map_chunks;
 use super::decision::{Decision, WriteResult};
-use super::detached_filter::match_states;
+use super::detached_filter::build_state_segment;
 use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
 use super::resolve::{ChangeFilters, Resolver};
@@ -54,9 +54,9 @@ pub(super) fn correct_selection(
             }
         }
         if !states.is_empty() {
-            let matches =
-                match_states(files, index, (std::slice::from_ref(filter), &paths), &states)?;
-            selected.extend(matches[0].iter().map(|position| state_ordinals[position as usize]));
+            let segment = build_state_segment(files, index, &paths, &states)?;
+            let matches = filter.bind_segment(&segment).evaluate();
+            selected.extend(matches.iter().map(|position| state_ordinals[position as usize]));
         }
         selected |= resolver.repeat_until_evaluated(|pending_states| {
             Bitmap::from_iter(ordinals.iter().copied().filter(|&ordinal| {
