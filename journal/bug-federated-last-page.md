@@ -7,8 +7,13 @@ had 20 hits.
 
 **Cause.** `maxTotalHits` capped the total once for the index, but the hits once for each query.
 
-**Fix.** A numbered page ends at the total. Pages by `offset`, whose total is an estimate, are unchanged.
+**Fix.** Numbered pages have at most `maxTotalHits` hits of each index. Pages by `offset`, whose total is an
+estimate, are unchanged.
 
-**Test.** `federation::numbered_pages_end_at_the_total`.
+**Failed attempt.** Ending the merged list at the total. An independent model tester of the search fixes
+showed that the surplus of one index then displaced all hits of another.
+
+**Test.** `federation::numbered_pages_end_at_the_total` and
+`hits_beyond_the_limit_of_one_index_displace_none_of_another`.
 
 **Cost.** None.

@@ -145,8 +145,7 @@ fn execute_federation<'a>(
     let shares_groups = federation.distinct.is_some() && federation.merged_facet_limit.is_some();
     let facets = count_facets(&faceted, shares_groups, context.work)?;
     let facets = facet_paths.iter().map(|(index_uid, _)| *index_uid).zip(facets).collect();
-    let (hits, removed_count) =
-        merge_hits(&results, federation.distinct.is_some(), merged_count, context.work)?;
+    let (hits, removed_count) = merge_hits(&results, federation, merged_count, context.work)?;
     let mut total_hits = 0_usize;
     for RankedQuery { query, index, result, .. } in
         results.iter().unique_by(|it| &it.query.index_uid)
@@ -163,14 +162,8 @@ fn execute_federation<'a>(
         total_hits.saturating_sub(removed_count)
     };
 
-    // Several queries of one index can have more hits than its `maxTotalHits`, which caps the total.
-    let page_end = if federation.pagination.is_numbered() {
-        hit_range.end.min(total_hits)
-    } else {
-        hit_range.end
-    };
     output.extend_from_slice(br#"{"hits":["#);
-    let page = hits.iter().take(page_end).skip(hit_range.start);
+    let page = hits.iter().take(hit_range.end).skip(hit_range.start);
     SegmentView::prefetch_documents(page.clone().take(SegmentView::PREFETCH_BATCH_LENGTH).map(
         |FederatedHit { query_position, hit, .. }| {
             (&results[*query_position].index.segments()[hit.segment], hit.ordinal)
@@ -244,10 +237,11 @@ fn check_sort_compatibility(results: &[RankedQuery<'_>]) -> Result<(), ApiError>
 }
 
 /// Returns the first `count` hits, each document and each group once, and how many documents were
-/// removed for a hit of another index. Only with `shares_groups` does a group span indexes.
+/// removed for a hit of another index. Only with `federation.distinct` does a group span indexes.
+/// Numbered pages have at most `maxTotalHits` hits of each index, as their total has.
 fn merge_hits<'a>(
     results: &'a [RankedQuery<'_>],
-    shares_groups: bool,
+    federation: &Federation,
     count: usize,
     work: &WorkContext,
 ) -> Result<(Vec<FederatedHit<'a>>, usize), WorkError> {
@@ -265,13 +259,20 @@ fn merge_hits<'a>(
     });
     let (mut seen_documents, mut seen_values, mut removed_count) =
         (HashSet::new(), HashMap::new(), 0);
+    let (shares_groups, mut hit_counts) = (federation.distinct.is_some(), HashMap::new());
     let keep_first_occurrence = |federated: FederatedHit<'a>| {
         let RankedQuery { query, index, distinct, .. } = &results[federated.query_position];
         let RankedHit { segment, ordinal, .. } = *federated.hit;
-        if !seen_documents.insert((&query.index_uid, segment, ordinal)) {
+        let hit_count = hit_counts.entry(&query.index_uid).or_insert(0);
+        let is_index_full = federation.pagination.is_numbered()
+            && *hit_count >= index.settings().pagination.max_total_hits;
+        if is_index_full || !seen_documents.insert((&query.index_uid, segment, ordinal)) {
             return None;
         }
-        let Some(path) = *distinct else { return Some(Ok(federated)) };
+        let Some(path) = *distinct else {
+            *hit_count += 1;
+            return Some(Ok(federated));
+        };
         let field = FieldView::new(&index.segments()[segment], path);
         let scope = (!shares_groups).then_some((&query.index_uid, path));
         let values =
@@ -284,6 +285,7 @@ fn merge_hits<'a>(
             return None;
         }
         seen_values.extend(values.into_iter().map(|value| (value, &query.index_uid)));
+        *hit_count += 1;
         Some(Ok(federated))
     };
     let merged = lists.kmerge_by(|left, right| left.compare_rank(right).is_lt());

@@ -198,3 +198,20 @@ fn numbered_pages_end_at_the_total() {
         assert_eq!(response["hits"].as_array().unwrap().len(), hit_count, "page {page}");
     }
 }
+
+#[test]
+fn hits_beyond_the_limit_of_one_index_displace_none_of_another() {
+    let parts = (0..16).map(|id| json!({"id": id, "name": (["brake", "filter"][id % 2])}));
+    let settings = json!({"pagination": {"maxTotalHits": 10}, "filterableAttributes": ["id"]});
+    let engine = TestEngine::with_index(settings.clone(), parts.collect());
+    engine.add_index("guides", settings, json!([{"id": 99, "name": "how to change a brake"}]));
+    let queries = [("parts", "brake"), ("parts", "filter"), ("guides", "brake")]
+        .map(|(index_uid, query)| json!({"indexUid": index_uid, "q": query}));
+    for distinct in [None, Some("id")] {
+        let federation = json!({"page": 3, "hitsPerPage": 5, "distinct": distinct});
+        let response =
+            engine.run_multi_search(json!({"federation": federation, "queries": queries})).unwrap();
+        assert_eq!(response["totalHits"], 11);
+        assert_eq!(crate::client::get_ids(&response["hits"]), [99]);
+    }
+}
