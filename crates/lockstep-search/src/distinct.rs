@@ -52,14 +52,18 @@ pub(crate) fn rank_distinct<'a>(
     let mut result = plan.rank_documents(0..capacity, needs_total)?;
     let mut groups = Groups::new(plan.index, path, plan.work);
     // With several values in a document, the number of hits depends on their order.
-    if scope.needs_exact_total
-        && count < result.total_hits
-        && groups.has_several_values(&result.matches)
-    {
-        count = result.total_hits;
-        capacity = count.saturating_mul(ROUND_GROWTH);
-        plan.work.charge_units(WorkScale::new(plan.index).get_ranking_units(count))?;
-        result = plan.rank_documents(0..capacity, true)?;
+    let mut overlapping = Vec::new();
+    if scope.needs_exact_total && count < result.total_hits {
+        if let Some(documents) =
+            groups.find_overlapping_documents(&result.matches, result.total_hits)?
+        {
+            overlapping = documents;
+        } else {
+            count = result.total_hits;
+            capacity = count.saturating_mul(ROUND_GROWTH);
+            plan.work.charge_units(WorkScale::new(plan.index).get_ranking_units(count))?;
+            result = plan.rank_documents(0..capacity, true)?;
+        }
     }
     let ranked = result.ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
     let mut is_exhausted = ranked.len() < capacity;
@@ -84,9 +88,18 @@ pub(crate) fn rank_distinct<'a>(
     if hits.len() < count {
         result.total_hits = hits.len();
     } else if !is_estimate {
-        let max_count = plan.max_total_hits.saturating_sub(hits.len());
+        let mut total_hits = hits.len();
+        let overlap_count = count_documents(&overlapping);
+        if overlap_count > 0 {
+            plan.work.charge_units(WorkScale::new(plan.index).get_ranking_units(overlap_count))?;
+            // Each of them has a value, so none is admitted a second time.
+            let ranked = plan.rank_among(&overlapping, overlap_count)?.hits;
+            total_hits +=
+                groups.admit_hits(ranked, plan.max_total_hits.saturating_sub(total_hits))?.len();
+        }
+        let max_count = plan.max_total_hits.saturating_sub(total_hits);
         result.total_hits =
-            hits.len() + groups.count_remaining(&result.matches, &hits, max_count)?;
+            total_hits + groups.count_remaining(&result.matches, &hits, max_count)?;
     }
     result.ranking = result.ranking.map(|mut ranking| {
         ranking.hits = hits;
@@ -107,6 +120,10 @@ pub(crate) fn count_distinct<'a>(
     Groups::new(index, path, work).count_remaining(matches, &[], max_count)
 }
 
+fn count_documents(documents: &[Bitmap]) -> usize {
+    documents.iter().map(|it| it.cardinality() as usize).sum()
+}
+
 struct Groups<'a> {
     index: &'a IndexView,
     /// The attribute in each segment.
@@ -121,15 +138,33 @@ impl<'a> Groups<'a> {
         Self { index, fields, seen_values: HashSet::default(), work: work.clone() }
     }
 
-    /// Whether a document of `matches` has more than one value.
-    fn has_several_values(&self, matches: &[MatchSet<'a>]) -> bool {
-        self.fields.iter().zip(matches).any(|(field, matches)| {
-            field.is_multi_valued()
-                && matches
-                    .get_documents()
-                    .iter()
-                    .any(|it| field.iterate_values(it).nth(1).is_some())
-        })
+    /// Returns the `matches` that have several values, and those that share a value with one of them.
+    /// Only their order affects the total. Returns `None` if ranking `hit_count` hits is cheaper.
+    fn find_overlapping_documents(
+        &self,
+        matches: &[MatchSet<'a>],
+        hit_count: usize,
+    ) -> Result<Option<Vec<Bitmap>>, WorkError> {
+        let segments = self.fields.iter().zip(matches);
+        let multi_valued = segments.clone().filter(|(field, _)| field.is_multi_valued());
+        let values = multi_valued.flat_map(|(field, matches)| {
+            (matches.get_documents().iter())
+                .filter(|&it| field.iterate_values(it).nth(1).is_some())
+                .flat_map(|it| field.iterate_values(it))
+        });
+        let ranking_units = WorkScale::new(self.index).get_ranking_units(hit_count);
+        let max_value_count = (ranking_units / EXCLUDED_VALUE_UNITS) as usize;
+        let values = Vec::from_iter(values.take(max_value_count + 1));
+        if values.is_empty() {
+            return Ok(Some(Vec::new()));
+        } else if values.len() > max_value_count {
+            return Ok(None);
+        }
+        charge_values(&self.work, values.len(), EXCLUDED_VALUE_UNITS)?;
+        let documents = Vec::from_iter(
+            segments.map(|(field, matches)| field.find_documents(&values, matches.get_documents())),
+        );
+        Ok((count_documents(&documents) <= hit_count).then_some(documents))
     }
 
     /// Returns `false` if the document shares a value with one that was admitted earlier.

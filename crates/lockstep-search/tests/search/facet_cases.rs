@@ -74,3 +74,24 @@ fn the_total_of_distinct_arrays_is_the_same_on_every_page() {
         assert_eq!((0..13).map(count_hits).sum::<usize>(), expected);
     }
 }
+
+#[test]
+fn a_few_distinct_arrays_give_an_exact_total_without_ranking_all_matches() {
+    let groups = (0..20_000).map(|number| (json!(number / 2), 5));
+    let groups = groups.chain([(json!(["a", "b"]), 9), (json!("a"), 6), (json!("b"), 7)]);
+    let documents = groups
+        .zip(0..)
+        .map(|((group, price), id)| json!({"id": id, "group": group, "price": price}));
+    let settings = json!({"sortableAttributes": ["price"], "distinctAttribute": "group", "pagination": {"maxTotalHits": 30_000}});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    for (sort, expected) in [("price:asc", 10_002), ("price:desc", 10_001)] {
+        for page in [0, 1, 10_000, 10_001, 10_002, 10_003] {
+            let response =
+                engine.run_search(json!({"sort": [sort], "page": page, "hitsPerPage": 1})).unwrap();
+            assert_eq!(response["totalHits"], expected, "page {page} by {sort}");
+        }
+    }
+    // Ranking all matches for each query would exceed the work budget.
+    let queries = vec![json!({"indexUid": "parts", "hitsPerPage": 1}); 1000];
+    engine.run_multi_search(json!({"queries": queries})).unwrap();
+}
