@@ -32,3 +32,6 @@ shared machine, so it overstates the cost.
 
 A first version checked the exclusions for every path, not only those with the number, and took 2.6 s in
 the last cell.
+
+**Open.** In an index of analyzer 2, this bug and [bug-nested-part-number.md](bug-nested-part-number.md) remain.
+The two tests `nested_numbers::*_in_an_upgraded_index` are expected to fail.

@@ -2,7 +2,7 @@
 
 use lockstep_bench::workload::Random;
 use lockstep_search::{Restrictions, SearchRequest};
-use lockstep_types::WriteMethod;
+use lockstep_types::{ENGINE_VERSION, WriteMethod};
 use serde_json::{Value, json};
 
 use crate::client::{INDEX_UID, get_ids};
@@ -99,4 +99,52 @@ fn a_change_below_a_dotted_key_keeps_the_numbers_of_its_siblings() {
     for (query, expected) in [("33", &[][..]), ("44", &[1]), ("55", &[1])] {
         assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
     }
+}
+
+#[test]
+fn a_match_under_a_data_key_does_not_depend_on_an_unselected_sibling() {
+    for value in [json!("4711"), json!([4711]), json!(4711), json!(47_110_000)] {
+        let [alone, with_sibling] = [1, 4711].map(|sibling| {
+            let documents = json!([{"id": 1, "stock": {"10001": value, "10002": sibling}}]);
+            let engine = TestEngine::with_index(json!({}), documents);
+            ["4711", "471"].map(|query| {
+                engine.search_ids(json!({"q": query, "attributesToSearchOn": ["*10001"]}))
+            })
+        });
+        assert_eq!(alone, with_sibling, "{value}");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the selected text is not found")]
+fn a_leading_wildcard_selects_the_text_under_a_data_key() {
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "stock": {"10001": "4711"}}]));
+    let ids = engine.search_ids(json!({"q": "4711", "attributesToSearchOn": ["*10001"]}));
+    assert_eq!(ids, [1], "the selected text is not found");
+}
+
+/// Writes `documents` after an upgrade, to an index that engine version 2 created.
+fn create_upgraded_index(documents: Value) -> TestEngine {
+    let mut engine = TestEngine::with_engine_version(2, json!({}), json!([{"id": 0}]));
+    engine.engine_version = ENGINE_VERSION;
+    engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.to_string());
+    engine
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a visible number is not found")]
+fn an_excluded_attribute_hides_no_number_beside_it_in_an_upgraded_index() {
+    let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": 4711, "cost": 5}]}]));
+    let response = run_restricted_search(&engine, &json!({"q": "4711"}), &["offers.cost"]);
+    assert_eq!(get_ids(&response["hits"]), [1], "a visible number is not found");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the part number is not found")]
+fn a_nested_part_number_matches_without_its_point_in_an_upgraded_index() {
+    let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": "777.12"}]}]));
+    assert_eq!(engine.search_ids(json!({"q": "77712"})), [1], "the part number is not found");
 }

@@ -14,4 +14,4 @@ pub use matches::ScalarMatch;
 pub(crate) use matches::find_matches;
 pub(crate) use overlay::ScalarOverlay;
 pub(crate) use table::{FieldEntries, ScalarTable, TermCollector};
-pub(crate) use term::ScalarRules;
+pub use term::ScalarRules;

@@ -125,7 +125,7 @@ fn visit_nested_terms(json: &str, path: &mut String, visit: &mut impl FnMut(&str
 
 /// Selects the scalar terms of an index that has them.
 #[derive(Clone, Copy)]
-pub(crate) struct ScalarRules<'a> {
+pub struct ScalarRules<'a> {
     pub settings: &'a Settings,
     pub primary_key: &'a str,
     /// Nested terms are also stored by the path of their attribute, as they are from analyzer 3.
@@ -145,7 +145,7 @@ impl<'a> ScalarRules<'a> {
     }
 
     /// Like [`Self::new`], with the fields of the analyzer of `schema`.
-    pub fn from_schema(schema: &'a Schema, primary_key: &'a str) -> Option<Self> {
+    pub(crate) fn from_schema(schema: &'a Schema, primary_key: &'a str) -> Option<Self> {
         let rules = Self::new(&schema.settings, primary_key)?;
         Some(Self { stores_paths: schema.analyzer_version >= 3, ..rules })
     }

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole};
-use lockstep_index::scalars::ScalarMatch;
+use lockstep_index::scalars::{ScalarMatch, ScalarRules};
 use lockstep_index::{
     FlatValue, Flattener, IndexView, SegmentView, is_path_within, matches_attribute_pattern,
 };
@@ -159,6 +159,9 @@ impl<'a> NestedScalarFilter<'a> {
                 rest.is_empty() != is_prefix && rest.bytes().all(|byte| byte.is_ascii_digit())
             })
         };
+        // A value of the text section would match only where another key makes the document a candidate.
+        let rules =
+            ScalarRules::new(self.index.settings(), self.index.primary_key().unwrap_or_default());
         let (mut ordinals, mut buffer, mut flattener) =
             (list_live_documents(segment, found, path), Vec::new(), Flattener::new());
         ordinals.retain(|&ordinal| {
@@ -170,6 +173,7 @@ impl<'a> NestedScalarFilter<'a> {
             self.error.set(self.work.charge_units(units).err());
             flattener.flatten(document).iter().any(|field| {
                 has_word(field.value)
+                    && rules.is_some_and(|rules| rules.contains_value(&field))
                     && is_path_within(field.path, parent)
                     && self.is_selected(field.path)
             })
