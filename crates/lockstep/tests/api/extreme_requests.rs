@@ -66,8 +66,16 @@ async fn measure_multi_searches(
     let tenant = replace_credential(&master, Some(&sign_token(&key, "HS256", claims)))?;
     let status_path = format!("/proc/{}/status", cluster.get_process_id(0).expect("the node runs"));
     let (start_kib, body) = (read_memory_kib(&status_path, "VmHWM:")?, json!({"queries": queries}));
-    let requests =
-        (0..request_count).map(|_| tenant.send_json(Method::POST, "/multi-search", &body));
+    // They execute one at a time, so the last can exceed the timeout of the search queue.
+    let requests = (0..request_count).map(async |_| {
+        for _ in 1..request_count {
+            let response = tenant.send_json(Method::POST, "/multi-search", &body).await?;
+            if response.status != 503 {
+                return Ok(response);
+            }
+        }
+        tenant.send_json(Method::POST, "/multi-search", &body).await
+    });
     for response in futures::future::try_join_all(requests).await? {
         response.into_success()?;
     }
