@@ -5,9 +5,9 @@
 **How it showed.** A document had `size.width` after `version` instead of before it. All values were
 right.
 
-**Cause.** A late write of `size` removes the newer dotted keys and applies them again, which appends
-them, even if a deletion has outdated that write.
+**Cause.** Not established. One `PUT` has a row with `size.width`, and then an outdated row with `size`.
+`revert_dotted_writes` is suspected: it removes newer dotted keys, which are then appended again.
 
-**Fix.** None was tried.
+**Fix.** None was tried. Three attempts to reduce the seed to a few tasks did not show the difference.
 
-**Test.** `equivalence::an_outdated_update_keeps_the_position_of_a_dotted_key` is expected to fail.
+**Test.** `equivalence::keys_have_the_order_of_the_model_in_seed_1901` is expected to fail.
