@@ -10,6 +10,11 @@ inside its cell. Four earlier fixes had each added a weighing of evidence to `qu
 nested, with one ambiguity: a quote after a digit may be an inch mark. The records from one that may
 leave a cell open to the last that may close it are one invalid row.
 
+**Measured** with the tester's generator, as wrongly stored files of 600: valid 8 to 0, truncated 10 to
+0, always quoted without doubling 76 to 0, quoted only where needed 74 to 0. The first attempt left 3
+of the last kind, in which `1/2""` and a later `1/2"` form one valid record. Such a record is invalid
+if the file violates RFC 4180 elsewhere.
+
 **Test.** `quoted_cells.rs` generates all three kinds of file from seeds.
 
 **Cost.** More lines are rejected: an inch mark no longer ends the doubt, and up to 20 final rows after
@@ -17,3 +22,5 @@ leave a cell open to the last that may close it are one invalid row.
 
 **Open.** An HTTP upload accepts a quote in an unquoted cell, as released. A misquoted cell whose lines
 all read as valid rows is therefore split there.
+So is a cell of more than 20 lines whose first and last lines both end in a digit and a quote. Joining
+at any distance would refuse long files for two unrelated inch marks.

@@ -90,6 +90,27 @@ fn a_file_without_doubled_quotes_yields_only_written_rows() {
 }
 
 #[test]
+fn a_file_that_quotes_only_delimiters_and_line_breaks_yields_only_written_rows() {
+    for seed in 0..SEED_COUNT {
+        let (file, rows) = generate_file(seed, |cell| match cell.contains([',', '\n']) {
+            true => format!("\"{cell}\""),
+            false => cell.to_owned(),
+        });
+        // Without the last row, the file can be valid RFC 4180 with other rows.
+        check_rows(&format!("{file}A3,\"Pro\" kit,Ate\r\n"), &rows);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a line of a cell became a row")]
+fn no_line_of_a_long_cell_between_two_inch_marks_becomes_a_row() {
+    let inner_lines = "B1,2 sets,front\n".to_owned() + &"text\n".repeat(20);
+    let file = format!("id,name,brand\nK1,\"Kit for 15\"\n{inner_lines}size 8\",Ate\n");
+    let rows = list_rows(CSV, file.as_bytes());
+    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line of a cell became a row");
+}
+
+#[test]
 #[should_panic(expected = "a line of a cell became a document")]
 fn an_upload_refuses_a_misquoted_cell_whose_lines_are_all_valid_rows() {
     let result = ingest_payload(CSV, "id,brand,text\nA1,Ate,\"Hose 1/2\"\nGolf,Polo,Passat\"\n");

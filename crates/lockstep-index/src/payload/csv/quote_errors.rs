@@ -31,12 +31,13 @@ const TRUNCATED_MESSAGE: &str = "a quoted field is not closed, as in a truncated
 pub(in crate::payload) fn join_misquoted_rows(
     header: &CsvHeader,
     bytes: &[u8],
-    records: Vec<Record>,
+    mut records: Vec<Record>,
 ) -> Result<Vec<Record>, SyntaxError> {
     let (mut parser, column_count) = (header.create_parser(), header.columns.len());
     let mut is_row = |text: &[u8]| {
         parser.parse_row(text, true).is_ok() && parser.get_cell_count() == column_count
     };
+    invalidate_ambiguous_records(header, bytes, &mut records);
     let spans = find_doubtful_spans(header, bytes, &records, &mut is_row);
     let mut joined: Vec<Record> = Vec::with_capacity(records.len());
     let (mut last_index, mut message) = (0, MISQUOTED_MESSAGE);
@@ -54,6 +55,28 @@ pub(in crate::payload) fn join_misquoted_rows(
     }
     check_enclosed_rows(bytes, &joined, is_row)?;
     Ok(joined)
+}
+
+/// In a file that violates RFC 4180, `1/2""` may close its cell. Invalidates each record that is
+/// several complete rows in that reading.
+fn invalidate_ambiguous_records(header: &CsvHeader, bytes: &[u8], records: &mut [Record]) {
+    let last_column = header.columns.len() - 1;
+    let rows = &bytes[records.first().map_or(0, |record| record.range.start)..];
+    if classify_quotes(rows, header.delimiter) != QuoteSyntax::Malformed {
+        return;
+    }
+    for record in records.iter_mut().filter(|record| record.split_error.is_none()) {
+        let text = bytes[record.range.clone()].trim_ascii_end();
+        let scan = scan_quotes(&bytes[record.range.clone()], header.delimiter);
+        if memchr::memchr2(b'\r', b'\n', text).is_some()
+            && !scan.has_unmatched_end
+            && scan.last_column > last_column
+            && scan.last_column.is_multiple_of(last_column)
+        {
+            let error = SyntaxError::new(record.range.start, MISQUOTED_MESSAGE);
+            record.split_error = Some(Box::new(error));
+        }
+    }
 }
 
 /// Maps the index of each span's first record to that of its last, and the cause. Spans can overlap.
