@@ -10,3 +10,5 @@ stored.
 **Test.** `an_english_subtotal_is_no_document`.
 
 **Cost.** An id that ends in ` Total`, beside amounts only, needs JSON.
+
+**Open.** `Total 2 boxes` and `4711 Result` are stored. They have the form of a product's id.

@@ -10,4 +10,6 @@ Both need version 3.
 
 **Test.** `spaces_do_not_hide_ditto_marks`, `padded_text_does_not_hide_joined_rows`.
 
+The first row may also omit its last cells (`a_short_row_does_not_hide_ditto_marks`).
+
 **Cost.** Beside a padded cell, prose whose lines each have the cell count of the header is refused.

@@ -444,3 +444,17 @@ fn an_english_subtotal_is_no_document() {
         assert_refused(&format!("id,stock\n4711,5\n{label},5\n"), "row of totals", 3);
     }
 }
+
+#[test]
+fn a_short_row_does_not_hide_ditto_marks() {
+    assert_refused("id\tbrand\tprice\tnote\nB\t\"\t1.50\nC\t\"\t2.50\tnew\n", "ditto mark", 2);
+}
+
+#[test]
+#[should_panic(expected = "a row of totals became a document")]
+fn a_totals_label_with_unknown_words_is_no_document() {
+    for label in ["Total 2 boxes", "Total incl. 20% VAT", "4711 Result"] {
+        let result = ingest_payload(CSV, &format!("id,stock\n4711,5\n{label},5\n"));
+        assert!(result.is_err(), "a row of totals became a document");
+    }
+}

@@ -182,7 +182,8 @@ impl RowParser {
         Ok(())
     }
 
-    /// Whether the quotes around `cell` are each a whole cell in `column` of a complete row.
+    /// Whether the quotes around `cell` are each a whole cell in `column` of a row. The first row may
+    /// omit its last cells.
     fn is_between_ditto_marks(&self, column: usize, cell: &[u8]) -> bool {
         let is_boundary = |byte: &u8| [self.delimiter, b'\r', b'\n'].contains(byte);
         let mut bytes = cell.iter().filter(|byte| **byte != b' ' || is_boundary(byte));
@@ -196,7 +197,7 @@ impl RowParser {
         let lines = quoted_cell.split(|byte| b"\r\n".contains(byte)).filter(|it| !it.is_empty());
         let counts = lines.map(|line| memchr::memchr_iter(self.delimiter, line).count());
         matches!(Vec::from_iter(counts)[..], [first, ref inner @ .., last]
-            if first == last_column - column
+            if (first == last_column - column || (1..last_column - column).contains(&first))
                 && last == column
                 && inner.iter().all(|&count| count == last_column))
     }
