@@ -14,3 +14,7 @@ text after its closing brace. Such a string in an array refuses the file.
 `an_unpaired_quote_does_not_skip_the_valid_elements_of_an_array`.
 
 **Cost.** The import scans records with nested objects once more. Not measured.
+
+**Several objects in a line.** Of `{"id":1},{"id":"y"}],"price":3}`, the first object was still stored. A
+record with unbalanced bounds now includes the earlier objects of its line
+(`no_object_before_trailing_text_in_an_ndjson_line_becomes_a_row`).

@@ -169,7 +169,17 @@ fn split_records(
         offset = range.end;
         start_position = start_position.advance_over(&bytes[start_offset..range.start]);
         start_offset = range.start;
-        records.push(Record { range, split_error, start_position });
+        let mut record = Record { range, split_error, start_position };
+        // The objects before a syntax error in the same line may be parts of the invalid record.
+        while options.format == DocumentFormat::Ndjson
+            && record.split_error.is_some()
+            && let Some(previous) =
+                records.pop_if(|it: &mut Record| it.start_position.line == start_position.line)
+        {
+            (record.range.start, record.start_position) =
+                (previous.range.start, previous.start_position);
+        }
+        records.push(record);
     }
     Ok(match splitter.into_csv_header() {
         Some(mut header) => {

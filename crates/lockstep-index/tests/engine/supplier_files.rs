@@ -458,3 +458,10 @@ fn a_totals_label_with_unknown_words_is_no_document() {
         assert!(result.is_err(), "a row of totals became a document");
     }
 }
+
+#[test]
+fn no_object_before_trailing_text_in_an_ndjson_line_becomes_a_row() {
+    let invalid_line = r#"{"id":1,"parts":[{"id":"x"}]},{"id":"y"}],"price":3}"#;
+    let rows = list_rows(Ndjson, format!("{{}}\n{invalid_line}\n{{}}").as_bytes());
+    assert_eq!(rows, [(1, Ok("{}".into())), (2, Err(invalid_line.into())), (3, Ok("{}".into()))]);
+}
