@@ -20,3 +20,14 @@ deliberate fault that resubmits every write refused as closed, 3 of 60 seeds fai
 write, and one for the reverted write.
 
 **Cost.** None in the product.
+
+## Second round
+
+An independent model reviewer found two gaps: the limit above, and that arrival order was checked only for
+resubmissions. The checker now records when a node has processed a body. A reservation that is closed after that
+counts as the write, unless processing took 1 s, after which the node may have given it up. Every registration is
+compared with the arrivals of all conflicting tasks, for a repeated write by its last attempt. Runs with clock
+errors allow for the [known drift](bug-clock-rate-reorders-queue.md).
+
+This check found two bugs, in [the first leader](bug-first-leader-reorders-writes.md) and in
+[a rebooted one](bug-write-older-than-leader-boot.md).

@@ -47,3 +47,5 @@ An independent model tester of write histories found that the first fix refused 
 changes that were 100 ms apart waited 1.8 s for an election, and could not pass each other. That margin now
 applies only for 30 s after two clock samples of a submitter have shown a drift above 0.2%. Test:
 `writes_of_two_nodes_keep_their_order_through_a_long_election`.
+
+The remaining shift has the expected failure `unlisted_writes_keep_their_order_under_clock_drift`.

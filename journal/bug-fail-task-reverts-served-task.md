@@ -46,3 +46,9 @@ For crashes: `served_task_cannot_be_failed_after_its_replicas_have_crashed` and
 **Cost.** While two members are silent, one must be started or removed before `fail-task`. Each batch
 overwrites 64 bytes without fsync, which was not measured. `fail-task` waits up to 2 s for a silent member. After a refusal, a replica that
 had not confirmed the task gives no fresh answer with it until it finishes.
+
+**In the simulator.** A run with a panicking task and two of five voters silent made no progress. The leader sees
+the same as when those two have served the task, so the refusal must stay. The simulated operator now follows the
+runbook, and repairs one host if a refusal names two impaired ones. Test:
+`unapplied_task_can_be_failed_once_one_of_two_silent_members_answers`. The limit has the expected failure
+`served_task_cannot_be_failed_after_one_of_its_replicas_was_removed`.

@@ -19,4 +19,8 @@ files. Not measured.
 **Second round.** Seeds 16, 1081 and 2433 of 3,000 then ended without a majority. The simulator had
 counted a host as recovered while the flipped bit still lay in its log, and damaged more disks. The
 host lost that log at its next start, so the run left the fault model. Such a host now counts as
-damaged until it has restarted and recovered. A running node finds the flip only if it reads that page.
+damaged until it has restarted and recovered.
+
+**Third round.** An independent model reviewer found that too lenient, since the scrub must repair an open
+store. The damage now ends with the first scrub that reads the store after the flip. Test:
+`corrupt_store_counts_as_repaired_after_one_scrub`.

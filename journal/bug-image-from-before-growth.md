@@ -50,3 +50,6 @@ after a reboot they must resume:
   voters of its time.
 - The image of a single founder also restores its old flags, or was taken between a recovery and the
   first start.
+
+The expected failures are `removed_voter_elects_no_leader_with_images_of_the_other_founders` and
+`image_of_a_single_founder_with_its_old_flags_elects_no_leader`.

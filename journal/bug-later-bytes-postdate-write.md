@@ -14,3 +14,8 @@ body separately.
 **Test.** `pipelined_request_does_not_postdate_a_write_in_a_paused_node`.
 
 **Cost.** One atomic addition for each read. A stall below 125 ms can escape the detection.
+
+**Open.** That short stall, and a chunked body, whose size on the connection is unknown. Treating every chunked write
+as uncertain was rejected: it would refuse consecutive writes of one document after any scheduling delay. The
+expected failures are `pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node` and
+`pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node`.

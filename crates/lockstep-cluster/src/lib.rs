@@ -18,6 +18,7 @@ pub mod lease;
 mod membership;
 mod node;
 mod node_context;
+mod offset_clock;
 pub mod read;
 mod read_barrier;
 pub mod replica;

@@ -18,6 +18,7 @@ use crate::consensus::{ClusterView, Consensus, StartError, open_consensus};
 use crate::leader_call::LeaderCalls;
 use crate::membership::Membership;
 use crate::node_context::NodeContext;
+use crate::offset_clock::OffsetClock;
 use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
 use crate::replica::ApplierPhase;
 use crate::write::{self, HeldTask, TaskRequest, Writer};
@@ -39,6 +40,7 @@ impl Node {
     ) -> Result<Arc<Self>, StartError> {
         config.validate().map_err(StartError::Config)?;
         let config = Arc::new(config);
+        let runtime = Runtime { clock: Arc::new(OffsetClock(runtime.clock)), ..runtime };
         let endpoint = Endpoint::new(&runtime);
         let open_stores = async {
             let directory = config.data_directory.join("payloads");

@@ -111,12 +111,7 @@ impl FaultInjector {
             host.disk.schedule_crash(None);
             // A shutdown that is under way must not end in a reboot, which is a new fault.
             host.next_outage.loses_power = false;
-            // Timers must not advance by more than the shortened pause has lasted.
-            if let Some(process) = &mut host.process {
-                let remaining_pause = host.resume_at.saturating_sub(simulation.now);
-                process.skipped_time = process.skipped_time.saturating_sub(remaining_pause);
-            }
-            host.resume_at = simulation.now;
+            resume_host(host, simulation.now);
         }
     }
 
@@ -142,6 +137,7 @@ impl FaultInjector {
             assert!(simulation.now < deadline, "liveness: a disk is unverified after healing");
             simulation.run_steps(STEP_DURATION, |_| {});
         }
+        simulation.checker.lock().fail_task_refusal = None;
         let minority: Vec<_> =
             (0..(host_count - 1) / 2).map(|_| choose_target(simulation)).collect();
         for &index in &minority {
@@ -166,6 +162,32 @@ impl FaultInjector {
             }
         }
         Some((0..host_count).filter(|index| !minority.contains(index)).collect())
+    }
+
+    /// Follows the runbook if a refusal of `fail-task` names two impaired hosts, which may have served
+    /// the task together: repairs one of them. Any other refusal must end by itself.
+    pub fn repair_host_in_doubt(&mut self, simulation: &mut Simulation) {
+        let Some(message) = simulation.checker.lock().fail_task_refusal.take() else { return };
+        let mut indexes = BTreeSet::from_iter(self.active_faults.keys().map(|(_, index)| *index));
+        indexes.retain(|index| message.contains(&format!("`{}`", format_host_name(*index))));
+        if indexes.len() < 2 || !message.contains("searches may have shown it") {
+            return;
+        }
+        let index = indexes.pop_first().expect("it has two elements");
+        tracing::info!(host = format_host_name(index), "the operator repairs a host");
+        simulation.checker.lock().count_event("hosts repaired for fail-task");
+        for ((fault, _), _) in self.active_faults.extract_if(.., |(_, other), _| *other == index) {
+            if fault == Fault::Partition {
+                simulation
+                    .router
+                    .lock()
+                    .blocked_links
+                    .retain(|link| link.0 != index && link.1 != index);
+            } else {
+                end_fault(simulation, fault, index);
+            }
+        }
+        resume_host(&mut simulation.hosts[index], simulation.now);
     }
 
     /// Returns `None` if the fault is impossible in the current state.
@@ -345,6 +367,15 @@ impl FaultInjector {
             }
         }
     }
+}
+
+fn resume_host(host: &mut Host, now: Duration) {
+    // Timers must not advance by more than the shortened pause has lasted.
+    if let Some(process) = &mut host.process {
+        let remaining_pause = host.resume_at.saturating_sub(now);
+        process.skipped_time = process.skipped_time.saturating_sub(remaining_pause);
+    }
+    host.resume_at = now;
 }
 
 fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {

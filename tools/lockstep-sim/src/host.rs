@@ -37,8 +37,10 @@ pub struct Host {
     /// Whether the host ever lost data. It then counts toward every durability majority.
     pub was_damaged: bool,
     /// Whether a bit has flipped in a store of the running process, so that its next start may
-    /// discard the log.
+    /// discard the log. A scrub that reads the store must repair it.
     pub has_latent_log_damage: bool,
+    /// The count of completed scrubs before the first one read the damaged store.
+    scrub_count: u64,
     /// The fault with which the index of the next process starts.
     pub index_fault: Option<IndexFault>,
     /// Whether the next process starts with stalled batches.
@@ -92,6 +94,7 @@ impl Host {
             damaged_at_index: None,
             was_damaged: false,
             has_latent_log_damage: false,
+            scrub_count: 0,
             index_fault: None,
             #[cfg(test)]
             has_stalled_batches: false,
@@ -102,8 +105,22 @@ impl Host {
     pub fn flip_bit(&mut self, path_prefix: &str, random: &SeededRandom) -> Option<String> {
         let path = self.disk.lock_image().flip_bit(path_prefix, random)?;
         // A log that has purged entries is unusable without the task store.
-        self.has_latent_log_damage |= path.contains(".redb") && self.process.is_some();
+        if path.ends_with(".redb") && self.process.is_some() {
+            self.has_latent_log_damage = true;
+            self.disk.add_unscrubbed_store(path.clone());
+        }
         Some(path)
+    }
+
+    fn update_latent_damage(&mut self) {
+        let Some((process, node)) = self.process.as_ref().zip(self.get_node()) else { return };
+        let _context = process.tokio.enter();
+        let scrub_count = node.get_node_status().replica.counters.scrub_count;
+        if self.disk.has_unscrubbed_store() {
+            self.scrub_count = scrub_count;
+        } else if scrub_count > self.scrub_count {
+            self.has_latent_log_damage = false;
+        }
     }
 
     pub fn get_node(&self) -> Option<&Arc<Node>> {
@@ -130,6 +147,9 @@ impl Host {
         if self.process.is_none() {
             self.process = Some(self.start_process(now, router, random));
         }
+        if self.has_latent_log_damage {
+            self.update_latent_damage();
+        }
         let Some(process) = &mut self.process else { return };
         let skipped_time = std::mem::take(&mut process.skipped_time);
         process.tokio.block_on(async {
@@ -148,7 +168,7 @@ impl Host {
         tracing::info!(host = self.config.name, ?outage, "process stops");
         self.disk = self.disk.detach_process();
         self.drop_process();
-        self.has_latent_log_damage = false;
+        (self.has_latent_log_damage, self.scrub_count) = (false, 0);
         if outage.loses_power {
             self.disk.lock_image().lose_power(random);
             self.clock.reset_boot_time();

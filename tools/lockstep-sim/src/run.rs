@@ -30,6 +30,7 @@ pub fn run_simulation(seed: u64) -> RunSummary {
     if let Some(majority) = faults.impair_minority(simulation) {
         let task_count = simulation.checker.lock().get_task_count();
         let result = run_until(simulation, &workload, |simulation| {
+            faults.repair_host_in_doubt(simulation);
             check_progress(simulation, &majority, task_count)
         });
         if let Err(reason) = result {
@@ -38,7 +39,9 @@ pub fn run_simulation(seed: u64) -> RunSummary {
         simulation.checker.lock().count_event("runs with progress during a lasting minority fault");
         faults.heal_faults(simulation);
     }
-    if let Err(reason) = run_until(simulation, &workload, check_convergence) {
+    if let Err(reason) =
+        run_until(simulation, &workload, |simulation| check_convergence(simulation))
+    {
         panic!("liveness after healing: {reason}");
     }
 
@@ -53,7 +56,7 @@ pub fn run_simulation(seed: u64) -> RunSummary {
 fn run_until(
     simulation: &mut Simulation,
     workload: &Workload,
-    condition: impl Fn(&Simulation) -> Result<(), String>,
+    mut condition: impl FnMut(&mut Simulation) -> Result<(), String>,
 ) -> Result<(), String> {
     let (started_at, task_count) = (simulation.now, simulation.checker.lock().get_task_count());
     loop {

@@ -69,8 +69,12 @@ impl Workload {
         let (now, random) = (simulation.now, simulation.random.clone());
         let uids = simulation.checker.lock().list_unfinished_tasks(PANICKING_INDEX);
         for uid in uids.into_iter().filter(|_| random.sample_bool(0.3)) {
-            let host = simulation.choose_member();
-            host.spawn_operation(|node| async move { node.fail_task(uid).await });
+            let (host, checker) = (simulation.choose_member(), simulation.checker.clone());
+            host.spawn_operation(|node| async move {
+                if let Err(error) = node.fail_task(uid).await {
+                    checker.lock().fail_task_refusal = Some(error.message);
+                }
+            });
         }
         for index in 0..simulation.hosts.len() {
             let host = &mut simulation.hosts[index];
@@ -152,7 +156,13 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
     let disk = host.disk.clone();
     host.spawn_operation(|node| async move {
         checker.lock().record_arrival(write_id);
-        let result = tokio::time::timeout(timeout, node.submit_task(request, body, || None)).await;
+        // The node builds the details once it has processed the body.
+        let build_details = || {
+            checker.lock().record_processed_body(write_id);
+            None
+        };
+        let result =
+            tokio::time::timeout(timeout, node.submit_task(request, body, build_details)).await;
         if let Ok(result) = result
             && !disk.has_crashed()
         {

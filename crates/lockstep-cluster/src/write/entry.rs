@@ -34,6 +34,8 @@ pub(super) struct Arrival {
     pub arrived_at: Duration,
     /// When the write reached its submitter.
     pub arrival_time: Option<ArrivalTime>,
+    /// Whether the submission's stamp was removed because of the cluster version.
+    pub is_stamp_removed: bool,
     /// A random number, for a `Positioned` answer.
     pub position_token: u64,
     pub deadline: Instant,
@@ -366,6 +368,7 @@ mod tests {
             is_late,
             arrived_at: Duration::ZERO,
             arrival_time: None,
+            is_stamp_removed: false,
             position_token: 0,
             deadline: Instant::now(),
             responder: oneshot::channel().0,

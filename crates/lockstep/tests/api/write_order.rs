@@ -16,12 +16,21 @@ use crate::support::*;
 
 /// Sends a whole price change for the part 1, without reading the response.
 async fn send_price(client: &Client, price: u64) -> Result<TcpStream> {
+    send_framed_price(client, price, false).await
+}
+
+async fn send_framed_price(client: &Client, price: u64, is_chunked: bool) -> Result<TcpStream> {
     let mut stream = open_connection(client).await?;
     let body = json!([{"id": 1, "price": price}]).to_string();
+    let framed_body = match is_chunked {
+        true => {
+            format!("Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n", body.len())
+        }
+        false => format!("Content-Length: {}\r\n\r\n{body}", body.len()),
+    };
     let request = format!(
         "PUT {DOCUMENTS_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
-         Content-Type: {JSON}\r\nContent-Length: {}\r\n\r\n{body}",
-        body.len()
+         Content-Type: {JSON}\r\n{framed_body}"
     );
     stream.write_all(request.as_bytes()).await?;
     Ok(stream)
@@ -227,22 +236,32 @@ async fn compressed_id_list_has_its_position_while_it_is_decompressed() -> Resul
     Ok(())
 }
 
-#[tokio::test]
-async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Result<()> {
+async fn check_write_before_pipelined_request(is_chunked: bool) -> Result<()> {
     let (mut cluster, client) = start_cluster(3, &[]).await?;
     load_parts(&client).await?;
     let leader = cluster.wait_for_leader().await?;
     let (client, follower) = (cluster.get_client(leader), (leader + 1) % 3);
     cluster.pause_node(follower);
     sleep(Duration::from_millis(100)).await;
-    let mut stream = send_price(&cluster.get_client(follower), 1).await?;
+    let mut stream = send_framed_price(&cluster.get_client(follower), 1, is_chunked).await?;
     sleep(Duration::from_millis(200)).await;
     let later = json!([{"id": 1, "price": 2}]).to_string();
     assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
     stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await?;
     sleep(Duration::from_millis(100)).await;
     cluster.resume_node(follower);
-    assert_eq!(read_status(&mut stream).await?, 503);
+    assert_eq!(read_status(&mut stream).await?, 503, "the earlier write was not refused");
     assert_eq!(read_final_price(&client).await?, 2);
     Ok(())
+}
+
+#[tokio::test]
+async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Result<()> {
+    check_write_before_pipelined_request(false).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "the earlier write was not refused")]
+async fn pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node() {
+    check_write_before_pipelined_request(true).await.unwrap();
 }

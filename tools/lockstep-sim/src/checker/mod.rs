@@ -7,7 +7,7 @@
 //! | Module | Checks |
 //! | --- | --- |
 //! | `writes` | P1 and P4: responses against the tasks that exist |
-//! | `order` | Conflicting writes are registered in the order of the queue |
+//! | `order` | Conflicting writes are registered in the order of their arrival and of the queue |
 //! | `tasks` | I2 to I5 and I15: one task history, with correct outcomes and digests |
 //! | `reads` | P5, I3 and I13 to I15: the content and the freshness of searches |
 //! | `storage` | I1 and I6 to I9: what is durable on which disks, and what is deleted |
@@ -42,6 +42,8 @@ pub struct Checker {
     pub has_wall_clock_errors: bool,
     /// Creation takes the same path as revocation, and is simpler to check.
     pub last_created_key_uid: Option<String>,
+    /// The error message of the operator's last `fail-task`, until the operator has read it.
+    pub fail_task_refusal: Option<String>,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,

@@ -1,8 +1,9 @@
-//! The write queue: no write passes a conflicting one that was listed before it was sent, and a
-//! closed write is never registered. Only the write of a closed reservation may be registered under
-//! a new request id, unless a conflicting write that arrived later is registered before it.
+//! No write passes a conflicting one that arrived earlier, or was listed before it was sent. A closed
+//! write is never registered. Only a write that lost its reservation before its body was processed
+//! may be registered under a new request id.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
 
@@ -13,6 +14,7 @@ struct ListedRequest {
     write_id: usize,
     /// The count of writes sent when the request was first listed.
     sent_count: usize,
+    /// Whether it was listed as a reservation, and has not become the write itself.
     is_reservation: bool,
 }
 
@@ -41,7 +43,24 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         new_tasks.iter().map(|task| parse_write_id(task.custom_metadata.as_deref())),
     );
     let (mut passed_count, mut resubmitted_count) = (0, 0);
+    let (now, has_clock_errors) = (checker.now, checker.has_wall_clock_errors);
+    // Clock rates may differ by 10%, and a clock sample may be 1 s older than the write.
+    let get_clock_error = |arrived_at| match has_clock_errors {
+        true => (now - arrived_at + Duration::from_secs(1)) / 10,
+        false => Duration::ZERO,
+    };
+    for request in history.listed.values_mut() {
+        request.is_reservation &= writes.may_have_lost_reservation(request.write_id, now);
+    }
     for (offset, &write_id) in new_ids.iter().enumerate() {
+        let find_reverted_write = |is_later: &dyn Fn(usize) -> bool| {
+            (0..writes.count_writes()).find(|id| {
+                writes.is_registered(*id)
+                    && !new_ids[offset..].contains(id)
+                    && is_later(*id)
+                    && writes.is_conflict(write_id, *id)
+            })
+        };
         // A request may be closed in the same state that registers its write under a new id.
         let replaced = history.listed.iter().filter(|(request_id, request)| {
             request.write_id == write_id
@@ -54,12 +73,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
                 request.is_reservation && !is_request_registered(state, *request_id),
                 "R3: closed write {write_id} is registered"
             );
-            let later_id = (0..writes.count_writes()).find(|id| {
-                writes.is_registered(*id)
-                    && !new_ids[offset..].contains(id)
-                    && writes.precedes_write(write_id, *id)
-                    && writes.is_conflict(write_id, *id)
-            });
+            let later_id = find_reverted_write(&|id| writes.precedes_write(write_id, id));
             assert_eq!(
                 later_id, None,
                 "R3: closed write {write_id} follows a later conflicting write"
@@ -76,6 +90,11 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
                 "R3: write {write_id} passed the conflicting write {listed_id}"
             );
             passed_count += usize::from(is_passed);
+        }
+        if let Some(id) =
+            find_reverted_write(&|id| writes.precedes_all_attempts(write_id, id, get_clock_error))
+        {
+            panic!("R3: write {write_id} follows the conflicting write {id}, which arrived later");
         }
     }
     let dequeued = history.listed.extract_if(.., |id, _| !state.is_write_queued(*id));
@@ -98,8 +117,6 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use lockstep_cluster::TaskRequest;
     use lockstep_tasks::{Command, LogPosition, QueuedWrite, RegisterTask, Reply, TaskOperation};
     use lockstep_types::IndexOperation;
@@ -108,7 +125,34 @@ mod tests {
     use crate::checker::Write;
 
     const BODY: &str = "body";
+    const CLOSED_AT: Duration = Duration::from_millis(500);
     const CLOSED_REQUEST_ID: RequestId = 1;
+
+    fn create_operation() -> TaskOperation {
+        TaskOperation::Index(IndexOperation::DeleteAllDocuments { index_uid: "parts".into() })
+    }
+
+    /// Write 1 conflicts with write 0, and arrives `conflict_delay_millis` after it.
+    fn create_checker(conflict_delay_millis: u64) -> Checker {
+        let mut checker = Checker::default();
+        for millis in [0, conflict_delay_millis] {
+            let write = Write::new(TaskRequest::new(create_operation()), Some(BODY.into()));
+            let write_id = checker.writes.add_write(|_| write);
+            checker.now = Duration::from_millis(millis);
+            checker.record_arrival(write_id);
+        }
+        checker
+    }
+
+    fn build_registration(write_id: usize, id: RequestId) -> Command {
+        let key =
+            IdempotencyKey { key: id.to_le_bytes(), request_hash: [0; 16], is_generated: true };
+        // Without `request_id`, the state machine accepts a closed request.
+        Command::RegisterTask(Box::new(RegisterTask {
+            custom_metadata: Some(write_id.to_string()),
+            ..RegisterTask::new(create_operation(), key)
+        }))
+    }
 
     /// Write 0 arrives, is listed with `payload_bytes`, is closed, and is registered as `request_id`.
     /// A conflicting write arrives `conflict_delay_millis` after it, before the listing, and is
@@ -119,28 +163,32 @@ mod tests {
         conflict_delay_millis: u64,
         is_closure_observed: bool,
     ) {
-        let (mut checker, mut state) = (Checker::default(), TaskState::default());
-        let operation =
-            TaskOperation::Index(IndexOperation::DeleteAllDocuments { index_uid: "parts".into() });
-        for millis in [0, conflict_delay_millis] {
-            let write = Write::new(TaskRequest::new(operation.clone()), Some(BODY.into()));
-            let write_id = checker.writes.add_write(|_| write);
-            checker.now = Duration::from_millis(millis);
-            checker.record_arrival(write_id);
-        }
-        let build_registration = |write_id: usize, id: RequestId| {
-            let key =
-                IdempotencyKey { key: id.to_le_bytes(), request_hash: [0; 16], is_generated: true };
-            // Without `request_id`, the state machine accepts a closed request.
-            Command::RegisterTask(Box::new(RegisterTask {
-                custom_metadata: Some(write_id.to_string()),
-                ..RegisterTask::new(operation.clone(), key)
-            }))
-        };
+        check_processed_resubmission(
+            payload_bytes,
+            request_id,
+            conflict_delay_millis,
+            is_closure_observed,
+            CLOSED_AT,
+        );
+    }
+
+    /// The same with the time at which the body of write 0 is processed.
+    fn check_processed_resubmission(
+        payload_bytes: usize,
+        request_id: RequestId,
+        conflict_delay_millis: u64,
+        is_closure_observed: bool,
+        processed_at: Duration,
+    ) {
+        let (mut checker, mut state) =
+            (create_checker(conflict_delay_millis), TaskState::default());
+        checker.now = processed_at;
+        checker.record_processed_body(0);
+        checker.now = CLOSED_AT;
         let listing = Command::QueueWrite(Box::new(QueuedWrite {
             request_id: CLOSED_REQUEST_ID,
             index_uids: vec!["parts".into()],
-            task_type: operation.task_type(),
+            task_type: create_operation().task_type(),
             payload_bytes: payload_bytes as u64,
             custom_metadata: Some("0".into()),
             submitter: "n1".into(),
@@ -161,6 +209,23 @@ mod tests {
             }
         }
         assert_eq!(checker.counters["closed reservations resubmitted"], 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_that_were_never_listed() {
+        let (mut checker, mut state) = (create_checker(26), TaskState::default());
+        for (index, write_id) in [(1, 1), (2, 0)] {
+            let position = LogPosition { term: 1, index };
+            state.apply(position, build_registration(write_id, index.into()));
+            checker.check_task_state(position, &state);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "closed write 0 is registered")]
+    fn detects_reservation_that_was_closed_after_its_body_was_processed() {
+        check_processed_resubmission(0, 2, 0, true, CLOSED_AT / 2);
     }
 
     #[test]

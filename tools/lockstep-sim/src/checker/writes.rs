@@ -15,6 +15,9 @@ use crate::environment::SeededRandom;
 /// Arrivals at most this far apart are simultaneous (docs/api.md).
 const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);
 
+/// A node gives up a reservation if its disk takes this long to accept the body (docs/api.md).
+const STAGING_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// One logical write. With an idempotency key it may be attempted several times.
 pub struct Write {
     request: TaskRequest,
@@ -27,6 +30,10 @@ pub struct Write {
     registered_uid: Option<TaskUid>,
     /// When a node began to handle the first attempt. Scenarios do not record it.
     arrived_at: Option<Duration>,
+    /// The same for the last attempt.
+    last_arrived_at: Option<Duration>,
+    /// When a node had processed the body. Scenarios do not record it.
+    processed_at: Option<Duration>,
 }
 
 impl Write {
@@ -39,6 +46,8 @@ impl Write {
             acknowledgement: None,
             registered_uid: None,
             arrived_at: None,
+            last_arrived_at: None,
+            processed_at: None,
         }
     }
 }
@@ -84,6 +93,29 @@ impl WriteHistory {
             Some((time, other_time)) => other_time > time + MAX_CONCURRENT_INTERVAL,
             None => other_id > write_id,
         }
+    }
+
+    /// Whether every attempt of `other_id` arrived over [`MAX_CONCURRENT_INTERVAL`] after every attempt
+    /// of `write_id`. `get_clock_error` gives a further margin for an arrival time.
+    pub(super) fn precedes_all_attempts(
+        &self,
+        write_id: usize,
+        other_id: usize,
+        get_clock_error: impl Fn(Duration) -> Duration,
+    ) -> bool {
+        let times = self.writes[write_id].last_arrived_at.zip(self.writes[other_id].arrived_at);
+        times.is_some_and(|(time, other_time)| {
+            other_time > time + MAX_CONCURRENT_INTERVAL + get_clock_error(time)
+        })
+    }
+
+    /// Whether the node can have lost the reservation of `write_id`, which was closed at `closed_at`,
+    /// before it had processed the body. Otherwise the reservation had become the write.
+    pub(super) fn may_have_lost_reservation(&self, write_id: usize, closed_at: Duration) -> bool {
+        let write = &self.writes[write_id];
+        write.arrived_at.zip(write.processed_at).is_none_or(|(arrived_at, processed_at)| {
+            closed_at.min(arrived_at + STAGING_TIMEOUT) <= processed_at
+        })
     }
 
     /// Whether a queue entry with `payload_bytes` was listed before the body of `write_id` was
@@ -149,7 +181,14 @@ impl WriteHistory {
 
 impl Checker {
     pub fn record_arrival(&mut self, write_id: usize) {
-        self.writes.writes[write_id].arrived_at.get_or_insert(self.now);
+        let write = &mut self.writes.writes[write_id];
+        write.arrived_at.get_or_insert(self.now);
+        write.last_arrived_at = Some(self.now);
+        tracing::debug!(write_id, "write arrives");
+    }
+
+    pub fn record_processed_body(&mut self, write_id: usize) {
+        self.writes.writes[write_id].processed_at = Some(self.now);
     }
 
     pub fn record_response(&mut self, write_id: usize, response: Result<TaskSummary, ApiError>) {

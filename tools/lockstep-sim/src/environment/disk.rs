@@ -215,6 +215,8 @@ struct DiskState {
     /// writes, messages and responses are discarded.
     crash_image: Option<DiskImage>,
     removed_files: Vec<(String, Vec<u8>)>,
+    /// Damaged stores that no scrub has read yet. Only a scrub reads through a read-only handle.
+    unscrubbed_paths: BTreeSet<String>,
 }
 
 impl DiskState {
@@ -302,6 +304,14 @@ impl SimulatedDisk {
         std::mem::take(&mut self.0.lock().removed_files)
     }
 
+    pub fn add_unscrubbed_store(&self, path: String) {
+        self.0.lock().unscrubbed_paths.insert(path);
+    }
+
+    pub fn has_unscrubbed_store(&self) -> bool {
+        !self.0.lock().unscrubbed_paths.is_empty()
+    }
+
     /// Counts one modifying operation, which a scheduled crash precedes.
     fn begin_operation(&self) -> MutexGuard<'_, DiskState> {
         let mut state = self.0.lock();
@@ -327,7 +337,8 @@ impl Disk for SimulatedDisk {
             image.files.insert(inode, FileData::default());
             inode
         };
-        Ok(Arc::new(SimulatedFile { disk: self.clone(), inode }))
+        let read_only_path = (mode == OpenMode::Read).then(|| convert_path(path));
+        Ok(Arc::new(SimulatedFile { disk: self.clone(), inode, read_only_path }))
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
@@ -393,6 +404,7 @@ impl Disk for SimulatedDisk {
 struct SimulatedFile {
     disk: SimulatedDisk,
     inode: Inode,
+    read_only_path: Option<String>,
 }
 
 impl SimulatedFile {
@@ -421,6 +433,9 @@ impl DiskFile for SimulatedFile {
     }
 
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(path) = &self.read_only_path {
+            self.disk.0.lock().unscrubbed_paths.remove(path);
+        }
         let image = self.disk.lock_image();
         let range = offset as usize..offset as usize + buffer.len();
         let mut pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);

@@ -36,7 +36,11 @@ impl Simulation {
     /// Sends a deletion of all documents, which has no payload.
     pub(super) fn send_deletion(&self, index: usize) -> Response {
         let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
-        let mut request = TaskRequest::new(TaskOperation::Index(operation));
+        self.send_operation(index, TaskOperation::Index(operation))
+    }
+
+    pub(super) fn send_operation(&self, index: usize, operation: TaskOperation) -> Response {
+        let mut request = TaskRequest::new(operation);
         let write = Write::new(request.clone(), None);
         request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
         let response = Response::default();

@@ -287,3 +287,30 @@ fn corrupt_task_store_of_a_running_node_counts_as_a_damaged_disk() {
         simulation.time_recovery();
     });
 }
+
+#[test]
+fn corrupt_store_counts_as_repaired_after_one_scrub() {
+    run_scenario(|simulation, leader, followers| {
+        let mut faults = FaultInjector::new(&simulation.random);
+        simulation.wait_for_truncation();
+        let host = &mut simulation.hosts[followers[0]];
+        for path in ["/data/tasks/state.redb", "/data/raft/log.redb"] {
+            host.flip_bit(path, &simulation.random).unwrap();
+        }
+        faults.update_damage_records(simulation);
+        assert!(simulation.hosts[followers[0]].damaged_at_index.is_some());
+        assert_eq!(simulation.count_failed_members(leader), 0);
+        simulation.time_completion(leader);
+        simulation.run_for_millis(500);
+        faults.update_damage_records(simulation);
+        assert_eq!(simulation.hosts[followers[0]].damaged_at_index, None);
+
+        let indexes = Vec::from_iter(0..HOST_COUNT);
+        indexes.iter().for_each(|index| simulation.crash_host(*index));
+        followers[2..]
+            .iter()
+            .for_each(|index| simulation.replace_disk(*index, DiskImage::default()));
+        simulation.start_hosts(&indexes);
+        simulation.wait_for_voters(&indexes);
+    });
+}

@@ -3,6 +3,7 @@
 use lockstep_types::{ApiError, TaskUid};
 
 use super::*;
+use crate::engine::IndexFault;
 
 /// The follower's oldest unfinished batch is unaffected, and its newest contains the failed task. A
 /// later batch on that version would be reported with a wrong digest.
@@ -167,5 +168,44 @@ fn unapplied_task_can_be_failed_once_one_of_two_dead_members_is_removed() {
         let name = simulation.hosts[followers[0]].config.name.clone();
         simulation.call_node(leader, async move |node| node.remove_member(&name).await).unwrap();
         simulation.fail_task(leader, task_uid).unwrap();
+    });
+}
+
+#[test]
+fn unapplied_task_can_be_failed_once_one_of_two_silent_members_answers() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &[]);
+        simulation.crash_host(followers[0]);
+        simulation.pause_host(followers[1], 5000);
+        simulation.assert_failure_is_refused(leader, task_uid);
+        simulation.run_for_millis(5000);
+        simulation.fail_task(leader, task_uid).unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "a served task was failed")]
+fn served_task_cannot_be_failed_after_one_of_its_replicas_was_removed() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        followers[2..].iter().for_each(|index| simulation.crash_host(*index));
+        let name = simulation.hosts[followers[2]].config.name.clone();
+        simulation.call_node(leader, async move |node| node.remove_member(&name).await).unwrap();
+        simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a served task was failed")]
+fn served_task_cannot_be_failed_after_a_rebooted_replica_has_crashed_on_it() {
+    run_cluster(5, |simulation, leader, followers| {
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        for &index in &followers[2..] {
+            simulation.crash_host(index);
+            simulation.hosts[index].index_fault = Some(IndexFault::PanickingBatches);
+        }
+        simulation.start_hosts(&followers[2..]);
+        simulation.run_for_millis(10_000);
+        simulation.assert_failure_is_refused(leader, task_uid);
     });
 }

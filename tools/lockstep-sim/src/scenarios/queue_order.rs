@@ -1,10 +1,11 @@
 //! No wrong clock and no lost append lets a write pass a conflicting one that it was sent after.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lockstep_cluster::TaskRequest;
-use lockstep_tasks::TaskOperation;
+use lockstep_cluster::{ClientConnection, TaskRequest};
+use lockstep_tasks::{TaskFilter, TaskOperation};
 use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{SMALL_BYTES, create_request};
@@ -16,6 +17,13 @@ use crate::workload::VALID_INDEX;
 const CLOCK_DRIFT: f64 = 0.09;
 
 impl Simulation {
+    fn change_leader(&mut self, leader: usize, target: usize) {
+        let name = self.hosts[target].config.name.clone();
+        self.hosts[leader]
+            .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
+        self.wait_until(|simulation| simulation.find_leader() == Some(target));
+    }
+
     fn set_clock_drift(&mut self, index: usize, drift: f64) {
         self.checker.lock().has_wall_clock_errors = true;
         self.hosts[index].clock.set_error(drift, 0);
@@ -75,10 +83,7 @@ fn corrected_clock_of_the_previous_leader_hides_no_later_write() {
         simulation.run_for_millis(300);
         assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
         simulation.hosts[leader].clock.set_error(0.0, 0);
-        let name = simulation.hosts[followers[1]].config.name.clone();
-        simulation.hosts[leader]
-            .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
-        simulation.wait_until(|simulation| simulation.find_leader() == Some(followers[1]));
+        simulation.change_leader(leader, followers[1]);
         let mut request = create_request();
         request.client.request_age = simulation.now - arrived_at;
         let result = simulation.run_request(followers[0], request, SMALL_BYTES);
@@ -191,5 +196,119 @@ fn abandoned_write_leaves_the_queue_before_its_node_has_learned_of_the_listing()
         simulation.wait_for_queue_length(leader, 1);
         assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
         assert!(simulation.wait_for_queue_length(leader, 0) < WRITE_DURATION);
+    });
+}
+
+/// Both writes wait in their nodes for an election. The later one is on a fast clock.
+#[test]
+#[should_panic(expected = "the earlier write has reverted the later one")]
+fn unlisted_writes_keep_their_order_under_clock_drift() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(leader);
+        followers[2..].iter().for_each(|follower| simulation.pause_host(*follower, 1800));
+        simulation.set_clock_drift(followers[1], CLOCK_DRIFT);
+        let writes = [0, 1].map(|offset| {
+            simulation.run_for_millis(60);
+            simulation.send_request(followers[offset], create_request(), 1, SMALL_BYTES)
+        });
+        let uids = writes.map(|write| simulation.wait_for_uid(&write));
+        assert_ne!(uids, [Ok(2), Ok(1)], "the earlier write has reverted the later one");
+    });
+}
+
+#[test]
+fn write_from_before_the_boot_of_its_leader_reverts_no_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(300);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.run_for_millis(3000);
+        simulation.crash_host(followers[1]);
+        simulation.start_hosts(&followers[1..2]);
+        simulation.run_for_millis(2000);
+        simulation.change_leader(leader, followers[1]);
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[derive(Debug)]
+struct PipelinedConnection;
+
+impl ClientConnection for PipelinedConnection {
+    fn is_closed(&self) -> bool {
+        false
+    }
+
+    fn has_later_bytes(&self) -> bool {
+        true
+    }
+}
+
+/// The earlier write arrives when the stall begins, and a pipelined request when it ends.
+#[test]
+#[should_panic(expected = "the earlier write has reverted the later one")]
+fn pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node() {
+    run_scenario(|simulation, leader, followers| {
+        for _ in 0..20 {
+            simulation.run_for_millis(1030);
+            simulation.pause_host(followers[0], 60);
+            simulation.run_for_millis(30);
+            let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+            let mut request = create_request();
+            request.client.connection = Some(Arc::new(PipelinedConnection));
+            let earlier = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+            let [earlier, later] =
+                [earlier, later].map(|write| simulation.wait_for_uid(&write).ok());
+            assert!(
+                earlier < later.or(Some(u64::MAX)),
+                "the earlier write has reverted the later one"
+            );
+        }
+    });
+}
+
+/// The earlier write cannot pass the held one, which has no arrival time.
+#[test]
+fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.send_compressed_feed(followers[0], LEASE_DURATION, true);
+        simulation.run_for_millis(500);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(100);
+        simulation.pause_host(followers[2], 100);
+        let mut earlier = create_request();
+        earlier.client.request_age = Duration::from_millis(400);
+        let earlier = simulation.send_request(followers[2], earlier, 1, SMALL_BYTES);
+        let held = simulation.hold_deletion(followers[3]);
+        assert_eq!(simulation.wait_for_uid(&later), Ok(2));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, 2));
+        simulation.wait_for_truncation();
+        simulation.change_leader(leader, followers[1]);
+        drop(held);
+        assert_eq!(simulation.wait_for_uid(&earlier), Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has reverted the later one")]
+fn delayed_write_reverts_no_later_write_whose_task_was_deleted() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(1000);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(300);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, 1));
+        let filter = TaskFilter { uids: Some((1..2).collect()), ..TaskFilter::default() };
+        simulation.send_operation(leader, TaskOperation::DeleteTasks(filter.into()));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, 2));
+        simulation.wait_for_truncation();
+        simulation.change_leader(leader, followers[1]);
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        assert!(result.is_err(), "the earlier write has reverted the later one");
     });
 }

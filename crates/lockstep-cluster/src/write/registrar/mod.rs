@@ -135,7 +135,8 @@ impl Registrar {
         let arrived_at = self.context.get_time();
         let mut is_late = false;
         let cluster_version = consensus.read_state(TaskState::cluster_version);
-        submission.arrival_stamp.take_if(|_| cluster_version < ARRIVAL_ORDER_VERSION);
+        let is_stamp_removed =
+            submission.arrival_stamp.take_if(|_| cluster_version < ARRIVAL_ORDER_VERSION).is_some();
         let arrival_time =
             submission.arrival_stamp.map(|stamp| stamp.to_leader_time(clock, arrived_at));
         if !submission.is_queued {
@@ -160,6 +161,7 @@ impl Registrar {
             is_late,
             arrived_at,
             arrival_time: arrival_time.flatten(),
+            is_stamp_removed,
             position_token: self.context.runtime.random.generate_u64(),
             deadline,
             responder,

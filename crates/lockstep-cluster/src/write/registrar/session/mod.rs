@@ -29,6 +29,7 @@ use super::{PayloadIds, Registrar};
 use crate::apply::TaskCost;
 use crate::consensus::{Applied, ConsensusError};
 use crate::leader_call::AttemptError;
+use crate::write::arrival_time::ARRIVAL_ORDER_VERSION;
 use crate::write::batching::BatchPacer;
 use crate::write::entry::{Arrival, Entry, Listing, Outcome, Stage};
 use crate::write::messages::{
@@ -173,6 +174,13 @@ impl<'a> Session<'a> {
     }
 
     fn handle_arrival(&mut self, mut arrival: Arrival) {
+        let consensus = &self.registrar.context.consensus;
+        if arrival.is_stamp_removed
+            && consensus.read_state(|state| state.cluster_version()) >= ARRIVAL_ORDER_VERSION
+        {
+            // The version was raised while the attempt waited. The next one keeps its arrival time.
+            return drop(arrival.responder.send(Err(AttemptError::NotLeader)));
+        }
         let (id, close_at) = (arrival.submission.request_id, self.get_close_time());
         if arrival.submission.intent == Intent::Abandon {
             // An earlier attempt may still be on its way, and must not get a position.

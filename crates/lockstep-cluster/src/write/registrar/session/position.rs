@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lockstep_tasks::{RequestId, TaskOperation, TaskState, TaskType};
-use lockstep_types::{IndexOperation, PayloadRef, TaskUid};
+use lockstep_types::{IndexOperation, PayloadRef, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use super::{JobResult, Session};
@@ -155,12 +155,13 @@ impl Session<'_> {
             context.consensus.read_state(|state| {
                 // Once it was listed, an earlier leader let a later write pass this one only while
                 // its submitter was silent. So only the logged arrival time can make a task later.
+                // Retention drops that time, which is then bounded as in `get_listing_timestamp`.
                 let listed_write = state.queued_writes().find(|it| it.request_id == position.id);
                 let listed_at = listed_write.map_or(u64::MAX, |write| write.queued_at);
                 let is_later = |enqueued_at, arrived_at: Option<u64>| match enqueued_at <= listed_at
                 {
                     true => arrived_at.is_none_or(|time| time > since),
-                    false => arrived_at.is_some_and(|time| time + age > timestamp),
+                    false => arrived_at.unwrap_or(listed_at) + age > timestamp,
                 };
                 let older_tasks = list_tasks_since(state, since, end_uid, &position.index_uids);
                 task_uids.extend(older_tasks.filter_map(|(uid, enqueued_at, arrived_at)| {
@@ -175,6 +176,22 @@ impl Session<'_> {
         });
         (follows_later_write || !task_uids.is_empty())
             .then_some(InversionCheck { task_uids, job: None })
+    }
+
+    /// Returns `queued_at` for the entry at `offset`. No write that arrived after that time is
+    /// registered first without a comparison, also under another leader. It is the entry's own arrival,
+    /// unless a later write may precede the entry in this session or in the logged queue.
+    pub(super) fn get_listing_timestamp(
+        &self,
+        offset: usize,
+        now: TimestampMicros,
+    ) -> TimestampMicros {
+        let Entry { position, work } = &self.entries[offset];
+        let is_in_order = work.inversion_check.is_none()
+            && !self.entries[offset + 1..].iter().any(|other| {
+                other.work.listing != Listing::Unlisted && other.position.shares_index(position)
+            });
+        work.arrival_timestamp.filter(|_| is_in_order).unwrap_or(now)
     }
 
     /// Records that the entry at `offset` has been registered as the task `uid`.

@@ -67,7 +67,7 @@ impl<'a> Session<'a> {
         let mut listed_count =
             self.entries.iter().filter(|entry| entry.work.listing != Listing::Unlisted).count();
         for (offset, decision) in decisions.into_iter().enumerate() {
-            let Entry { position, work } = &mut self.entries[offset];
+            let Entry { position, work } = &self.entries[offset];
             if position.is_proposed || work.listing == Listing::Closing {
                 continue;
             }
@@ -79,7 +79,9 @@ impl<'a> Session<'a> {
                     refusals.push((offset, build_queue_full_error()));
                     continue;
                 }
-                let write = work.build_queued_write(timestamp).expect("it arrived in this session");
+                let queued_at = self.get_listing_timestamp(offset, timestamp);
+                let Entry { position, work } = &mut self.entries[offset];
+                let write = work.build_queued_write(queued_at).expect("it arrived in this session");
                 (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
                 work.listed_at = Some(context.get_time());
                 work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
