@@ -18,7 +18,8 @@ time in `--runtime-dir`, once a second, and also skips a clock that is behind th
 A reboot erases the record, but a bare majority then accepts no write without `trust-disk`. The test is
 `one_slow_clock_that_is_ahead_of_the_log_moves_no_timestamp_of_a_bare_majority`.
 
-**Limit.** A clock that is slow by less than 2 s plus a tenth of the outage is not recognized.
+**Limit.** A clock that is slow by less than 2 s plus a tenth of the outage is not recognized. For a clock
+that loses time gradually, see [its entry](bug-gradually-slow-clock.md).
 
 **Tests.** `two_fast_clocks_among_three_running_voters_of_five_move_no_timestamp` and
 `clocks_that_are_behind_the_log_move_no_timestamp_of_a_bare_majority`. For API keys:

@@ -170,6 +170,10 @@ impl ClusterClock {
     /// is too high.
     pub fn get_time_micros(&self) -> TimestampMicros {
         let (own_time, times) = self.list_wall_times();
+        prefer_own_time(own_time, self.select_time(&times))
+    }
+
+    fn select_time(&self, times: &[TimestampMicros]) -> TimestampMicros {
         let minority = self.consensus.get_view().list_other_voters().count() / 2;
         let last_index = times.len() - 1;
         let first_index = last_index.saturating_sub(minority).min(last_index / 2);
@@ -181,11 +185,26 @@ impl ClusterClock {
         let logged_time = self.logged_time.load(Relaxed);
         let time = self.extrapolate_known_time().and_then(|time| find_time(time.max(logged_time)));
         let time = time.or_else(|| find_time(logged_time)).unwrap_or(&candidates[0]);
-        prefer_own_time(own_time, *time)
+        *time
     }
 
     pub fn set_known_time(&self, known_time: Option<(TimestampMicros, Duration)>) {
         *self.known_time.lock() = known_time;
+    }
+
+    /// Returns the next known time. [`Self::get_time_micros`] tolerates a clock that is slightly
+    /// behind the known time, and that error would accumulate. The median of the samples therefore
+    /// takes precedence while it advances like the boot clock.
+    pub fn compute_known_time(&self) -> TimestampMicros {
+        let (_, times) = self.list_wall_times();
+        let time = self.select_time(&times);
+        let Some((known_time, known_at)) = *self.known_time.lock() else { return time };
+        let elapsed = self.clock.get_boot_time().saturating_sub(known_at);
+        let expected = known_time + elapsed.as_micros() as u64;
+        let max_drift = (SAMPLE_INTERVAL / CLOCK_RATE_ERROR_DIVISOR).as_micros() as u64;
+        let median = times[(times.len() - 1) / 2];
+        let is_continuous = median.abs_diff(expected) <= time.abs_diff(expected) + max_drift;
+        if is_continuous { time.max(median) } else { time }
     }
 
     /// A lower bound of the cluster time that depends on no wall clock.

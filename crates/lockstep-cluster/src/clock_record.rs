@@ -32,7 +32,7 @@ pub(crate) async fn run_clock_record(
         // A node without members has no voter to compare its clock with.
         consensus.wait_for_view(|view| !view.voter_sets.is_empty()).await;
         clock.wait_for_majority().await;
-        let known_time = (clock.get_time_micros(), context.get_time());
+        let known_time = (clock.compute_known_time(), context.get_time());
         clock.set_known_time(Some(known_time));
         if let Some(record) = create_record() {
             runtime

@@ -19,10 +19,14 @@ fn assert_timestamp_is_right(simulation: &mut Simulation, clock_errors: &[i64]) 
     }
     simulation.run_for_millis(10_000);
     simulation.start_hosts(&Vec::from_iter(0..clock_errors.len()));
+    assert_timestamp_matches_host(simulation, 0);
+}
+
+fn assert_timestamp_matches_host(simulation: &mut Simulation, index: usize) {
     simulation.time_recovery();
     let leader = simulation.find_leader().expect("a task has just finished");
     let timestamp = simulation.get_node(leader).read_state(|state| state.last_timestamp());
-    let expected = simulation.hosts[0].clock.get_wall_time_micros();
+    let expected = simulation.hosts[index].clock.get_wall_time_micros();
     assert!(timestamp.abs_diff(expected) < 2_000_000, "{timestamp}, expected {expected}");
 }
 
@@ -104,4 +108,63 @@ fn key_change_waits_until_a_leader_with_a_fast_clock_has_sampled_a_majority() {
         let expected = simulation.hosts[(leader + 1) % 3].clock.get_wall_time_micros();
         assert!(created_at.abs_diff(expected) < 2_000_000, "{created_at}, expected {expected}");
     });
+}
+
+/// Restarts a bare majority. For 30 s, the hosts at `leader_offsets` from the leader then have the
+/// rate error `drift`, and their wall clocks move by `step_micros` every 1.5 s.
+fn assert_gradual_error_is_ignored(
+    simulation: &mut Simulation,
+    leader_offsets: &[usize],
+    drift: f64,
+    step_micros: i64,
+) {
+    let running_count = simulation.hosts.len() / 2 + 1;
+    assert_timestamp_is_right(simulation, &vec![0; running_count]);
+    let leader = simulation.find_leader().expect("a task has just finished");
+    let faulty =
+        Vec::from_iter(leader_offsets.iter().map(|offset| (leader + offset) % running_count));
+    for step in 1..=20 {
+        for &index in &faulty {
+            simulation.hosts[index].clock.set_error(drift, step * step_micros);
+        }
+        simulation.run_for_millis(1500);
+    }
+    let reference = (0..running_count).find(|index| !faulty.contains(index)).unwrap();
+    assert_timestamp_matches_host(simulation, reference);
+}
+
+#[test]
+fn one_gradually_slow_clock_among_three_running_voters_of_five_moves_no_timestamp() {
+    run_scenario(|simulation, _, _| {
+        assert_gradual_error_is_ignored(simulation, &[1], 0.0, -1_000_000)
+    });
+    run_scenario(|simulation, _, _| {
+        assert_gradual_error_is_ignored(simulation, &[0], 0.0, -1_000_000)
+    });
+    run_scenario(|simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1], -0.09, 0));
+    run_scenario(|simulation, _, _| assert_gradual_error_is_ignored(simulation, &[0], -0.09, 0));
+}
+
+#[test]
+fn two_clocks_with_small_forward_steps_move_no_timestamp_of_a_bare_majority() {
+    run_scenario(|simulation, _, _| {
+        assert_gradual_error_is_ignored(simulation, &[1, 2], 0.0, 700_000)
+    });
+    run_scenario(|simulation, _, _| {
+        assert_gradual_error_is_ignored(simulation, &[0, 1], 0.0, 700_000)
+    });
+}
+
+/// Every node has the same readings as when the third clock has a low rate.
+#[test]
+#[should_panic(expected = ", expected")]
+fn two_clocks_with_a_high_rate_move_no_timestamp_of_a_bare_majority() {
+    run_scenario(|simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1, 2], 0.09, 0));
+}
+
+/// Both nodes have the same readings as when the other clock has a high rate.
+#[test]
+#[should_panic(expected = ", expected")]
+fn clock_with_a_low_rate_among_two_running_voters_of_three_moves_no_timestamp() {
+    run_cluster(3, |simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1], -0.09, 0));
 }
