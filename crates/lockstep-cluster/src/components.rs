@@ -53,7 +53,11 @@ impl ReplicaComponents {
             max_task_history: config.max_task_history,
             started_at: runtime.clock.get_boot_time(),
             clock: ClusterClock::new(&runtime, endpoint.clone(), consensus.clone()),
-            apply_history: Arc::new(ApplyHistory::new(config, &runtime)),
+            apply_history: Arc::new(ApplyHistory::new(
+                config,
+                &runtime,
+                consensus.is_disk_verified(),
+            )),
             runtime,
             endpoint,
             consensus,

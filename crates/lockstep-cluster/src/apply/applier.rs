@@ -258,6 +258,9 @@ impl Applier {
     ) -> Result<(), ApplierError> {
         let PlannedBatch { batch, engine_version, tasks, is_finished } = plan;
         let started_at = self.context.get_time();
+        if !is_finished {
+            self.context.apply_history.record_attempt(batch.uid, started_at);
+        }
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
         let tasks = inputs.buffered(CONCURRENT_PAYLOAD_READS).try_collect().await?;
         let input = BatchInput { uid: batch.uid, engine_version, tasks };

@@ -117,7 +117,11 @@ impl ResultExchange {
             return TaskExposure::Confirmed;
         }
         let history = self.context.apply_history.clone();
-        let is_stopped = self.state.get_phase() == ApplierPhase::Stopped;
+        let next_batch_uid = count_batches(self.state.get_progress().staged_position);
+        let is_timed_out = history.get_first_attempt_time(next_batch_uid).is_some_and(|time| {
+            self.context.get_time() >= time + self.context.config.replay_progress_timeout
+        });
+        let is_stopped = is_timed_out || self.state.get_phase() == ApplierPhase::Stopped;
         let get_exposure = move || history.get_exposure(task_uid, is_stopped);
         self.context.runtime.run_blocking(Priority::Foreground, get_exposure).await
     }

@@ -63,7 +63,8 @@ pub(crate) async fn fence_task(context: &ReplicaContext, task_uid: TaskUid) -> R
     Err(format!(
         "searches may have shown it on `{}`, which did not answer or may have applied it before a \
          restart. Start the stopped members or remove them with `lockstep cluster remove`, and let \
-         the others retry the task until `replica.error` names it",
-        Vec::from_iter(exposures.into_keys()).join("`, `")
+         the others retry the task for {:?}",
+        Vec::from_iter(exposures.into_keys()).join("`, `"),
+        context.config.replay_progress_timeout
     ))
 }

@@ -1,8 +1,10 @@
 //! Which tasks this node has ever applied, in this process or an earlier one. `fence` needs that,
 //! because a restart forgets the batches after the checkpoint, although searches have shown them.
 
+use std::time::Duration;
+
 use lockstep_runtime::Runtime;
-use lockstep_types::TaskUid;
+use lockstep_types::{BatchUid, TaskUid};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -21,29 +23,48 @@ struct TaskCounts {
     applied_before_start: u64,
 }
 
-/// All methods but `new` block.
+/// The methods that take a task uid or a task count block.
 pub(crate) struct ApplyHistory {
     record: BootRecord,
+    /// Whether the marker showed at the start that the data directory is not an older copy.
+    is_disk_verified: bool,
+    /// The unfinished batch that has not succeeded yet, with the boot time of its first attempt.
+    first_attempt: Mutex<Option<(BatchUid, Duration)>>,
     /// `None` until the record has been read.
     counts: Mutex<Option<TaskCounts>>,
 }
 
 impl ApplyHistory {
-    pub fn new(config: &ClusterConfig, runtime: &Runtime) -> Self {
+    pub fn new(config: &ClusterConfig, runtime: &Runtime, is_disk_verified: bool) -> Self {
         let path = config.data_directory.join("tasks").join("applied");
-        Self { record: BootRecord::new(runtime, path), counts: Mutex::default() }
+        let (first_attempt, counts) = Default::default();
+        Self { record: BootRecord::new(runtime, path), is_disk_verified, first_attempt, counts }
+    }
+
+    pub(super) fn record_attempt(&self, batch_uid: BatchUid, now: Duration) {
+        let mut first_attempt = self.first_attempt.lock();
+        first_attempt.take_if(|(uid, _)| *uid != batch_uid);
+        first_attempt.get_or_insert((batch_uid, now));
+    }
+
+    /// Returns `None` if this process has not attempted `batch_uid`, or has applied it since.
+    pub(super) fn get_first_attempt_time(&self, batch_uid: BatchUid) -> Option<Duration> {
+        self.first_attempt.lock().filter(|(uid, _)| *uid == batch_uid).map(|(_, time)| time)
     }
 
     fn lock_counts(&self) -> MappedMutexGuard<'_, TaskCounts> {
         let read_counts = || match self.record.read_value::<TaskCounts>() {
-            Some(counts) => TaskCounts { applied_before_start: counts.applied, ..counts },
-            None => TaskCounts { applied: 0, unrecorded: u64::MAX, applied_before_start: 0 },
+            Some(counts) if self.is_disk_verified => {
+                TaskCounts { applied_before_start: counts.applied, ..counts }
+            }
+            _ => TaskCounts { applied: 0, unrecorded: u64::MAX, applied_before_start: 0 },
         };
         MutexGuard::map(self.counts.lock(), |counts| counts.get_or_insert_with(read_counts))
     }
 
     /// Call it before a peer or a search can see the result of `task_uid`.
     pub fn record_applied_task(&self, task_uid: TaskUid) {
+        *self.first_attempt.lock() = None;
         let mut counts = self.lock_counts();
         if task_uid >= counts.applied {
             counts.applied = task_uid + 1;
@@ -61,7 +82,8 @@ impl ApplyHistory {
     }
 
     /// For a task that this process has not confirmed. `is_stopped` tells that the applier has
-    /// exhausted its attempts at a batch, which is then taken to have failed before a reboot too.
+    /// exhausted its attempts or its timeout for a batch, which is then taken to have failed before
+    /// a reboot too.
     pub(super) fn get_exposure(&self, task_uid: TaskUid, is_stopped: bool) -> TaskExposure {
         let counts = self.lock_counts();
         let is_applied = task_uid < counts.applied;

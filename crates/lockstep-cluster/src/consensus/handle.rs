@@ -151,6 +151,19 @@ impl Consensus {
         self.context.views.wait_for_view(predicate).await
     }
 
+    /// Whether the disk is known to hold everything that this node has confirmed.
+    pub(crate) fn is_disk_verified(&self) -> bool {
+        self.context.stores.log.is_verified()
+    }
+
+    /// The log index of the newest membership entry.
+    pub(crate) fn find_membership_index(&self) -> Option<u64> {
+        let stores = &self.context.stores;
+        stores.find_memberships().1.map(|(index, _)| index).or_else(|| {
+            stores.state.read_state(|state| state.header.meta.last_membership.log_id().index())
+        })
+    }
+
     pub fn get_log_status(&self) -> LogStatus {
         let stores = &self.context.stores;
         LogStatus {

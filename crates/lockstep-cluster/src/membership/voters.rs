@@ -160,8 +160,12 @@ impl VoterChanges {
         let current_voters = collect_voters(&view);
         let mut members = self.node.consensus.list_responsive_members();
         members.retain(|_, log_index| *log_index >= Some(caught_up_index));
+        // The entry in which a learner asks to vote can be newer than `caught_up_index`.
+        let membership_index = self.node.consensus.find_membership_index();
+        let has_every_voter = view
+            .list_other_voters()
+            .all(|(id, _)| members.get(&id).is_some_and(|index| *index >= membership_index));
         let mut ids = Vec::from_iter(members.into_keys().chain([view.node_id]));
-        let has_every_voter = current_voters.iter().all(|id| ids.contains(id));
         // A demotion may lack its majority until a learner has replaced a lost voter.
         ids.sort_by_key(|id| view.is_voter(*id));
         for id in ids {

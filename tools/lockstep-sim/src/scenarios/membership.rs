@@ -67,3 +67,62 @@ fn removal_waits_until_a_majority_of_the_remaining_voters_holds_the_payloads() {
         simulation.wait_until(|simulation| count_members(simulation) == 2);
     });
 }
+
+/// The long lease and maintenance interval keep the stopped voter responsive and caught up.
+#[test]
+fn growth_waits_for_a_voter_that_stopped_just_before_the_learner_asked_to_vote() {
+    run_cluster(4, |simulation, _, _| {
+        simulation.kill_all_processes();
+        for host in &mut simulation.hosts {
+            host.config.maintenance_interval = Duration::from_secs(2);
+            host.config.raft.leader_lease = Duration::from_secs(4);
+            host.config.raft.election_timeout = Duration::from_secs(8);
+        }
+        simulation.add_joining_host();
+        simulation.hosts[4].config.is_voting = false;
+        simulation.start_hosts(&[0, 1, 2, 3, 4]);
+        simulation.time_recovery();
+        simulation.wait_until(|simulation| simulation.get_node(4).replica().leases.is_fresh());
+        simulation.wait_for_truncation();
+        let leader = simulation.find_leader().expect("a task has just finished");
+        let stopped = if leader == 1 { 2 } else { 1 };
+
+        simulation.hosts[4].config.is_voting = true;
+        simulation.hosts[4].request_shutdown();
+        simulation.wait_until(|simulation| simulation.hosts[4].process.is_none());
+        simulation.kill_process(stopped);
+        simulation.start_hosts(&[4]);
+        simulation.run_for_millis(8000);
+        let view = simulation.get_node(leader).consensus().get_view();
+        assert_eq!(view.voter_sets[0].len(), 4, "the promotion did not wait");
+        simulation.start_hosts(&[stopped]);
+        simulation.wait_for_voters(&[0, 1, 2, 3, 4]);
+    });
+}
+
+/// The two nodes have the disks and flags of a cluster of two after a power loss.
+#[test]
+#[should_panic(expected = "two images of five disks have elected a leader")]
+fn two_images_from_the_time_of_two_voters_elect_no_leader() {
+    run_cluster(1, |simulation, _, _| {
+        simulation.add_joining_host();
+        simulation.run_for_millis(3000);
+        simulation.hosts[0].config.join_addresses = vec![simulation.hosts[1].config.name.clone()];
+        simulation.kill_process(0);
+        simulation.start_hosts(&[0]);
+        simulation.wait_for_voters(&[0, 1]);
+        let images = [0, 1].map(|index| simulation.save_image(index));
+        (0..3).for_each(|_| simulation.add_joining_host());
+        simulation.wait_for_voters(&[0, 1, 2, 3, 4]);
+        simulation.time_recovery();
+        simulation.kill_all_processes();
+        (0..).zip(images).for_each(|(index, image)| simulation.restore_image(index, image));
+        simulation.start_hosts(&[0, 1]);
+        simulation.run_steps(Duration::from_secs(8), |simulation| {
+            assert!(
+                simulation.find_leader().is_none(),
+                "two images of five disks have elected a leader"
+            );
+        });
+    });
+}
