@@ -21,6 +21,8 @@ pub struct StorageHistory {
     /// The path and the hash of each file or journal record that was deleted while it was not registered.
     deleted_orphans: BTreeSet<(String, Digest)>,
     checked_task_count: u64,
+    /// The last synced index that any process of each host has reported.
+    synced_indexes: BTreeMap<usize, u64>,
     checked_log_index: u64,
 }
 
@@ -123,6 +125,8 @@ pub(super) fn check_deletions(
     node: &Node,
     journal: &mut JournalRecords,
 ) {
+    let log = node.consensus().get_log_status();
+    checker.storage.synced_indexes.extend(log.synced_index.map(|index| (host.index, index)));
     let files = host.disk.take_removed_files().into_iter();
     let files = files.map(|(path, content)| (path, compute_hash(&content), "orphan files deleted"));
     let records = journal.take_deleted_records(host, node).into_iter();
@@ -142,10 +146,10 @@ pub(super) fn check_deletions(
         let id = registration.payload.id;
         let is_retained = checker.storage.is_retained(registration);
         assert!(!is_retained, "I8: payload {id} is deleted above the retention floor");
-        let log = node.consensus().get_log_status();
         // A node that could not sync its stores at its start reports no synced index.
         let has_storage_error = node.consensus().get_storage_error().is_some();
-        let synced_index = log.synced_index.or(log.purged_index.filter(|_| has_storage_error));
+        let last_synced_index = checker.storage.synced_indexes.get(&host.index).copied();
+        let synced_index = log.synced_index.or(last_synced_index.filter(|_| has_storage_error));
         assert!(
             host.was_damaged
                 || log.purged_index.min(synced_index) >= Some(registration.min_log_index),

@@ -121,6 +121,31 @@ mod tests {
         }
     }
 
+    /// The exhaustive model has a constant voter count, and so never has a pending growth.
+    #[test]
+    fn quorum_with_pending_growth_shares_an_intact_voter_with_every_majority() {
+        let choices = [None, Some(Reply::Verified), Some(Reply::Unverified), Some(Reply::Replaced)];
+        for voter_count in [2, 4] {
+            let voter_sets = vec![(0..voter_count).collect()];
+            let constant = Electorate { voter_sets, ..Default::default() };
+            let growing = Electorate { has_pending_growth: true, ..constant.clone() };
+            let minority = voter_count as usize / 2;
+            for replies in 0..1usize << (2 * voter_count) {
+                let get_reply = |id: NodeId| choices[(replies >> (2 * id)) & 3];
+                let count_replies =
+                    |reply| (0..voter_count).filter(|id| get_reply(*id) == Some(reply)).count();
+                let rollback_count = minority.saturating_sub(count_replies(Reply::Replaced));
+                let intact_count = count_replies(Reply::Verified)
+                    + count_replies(Reply::Unverified).saturating_sub(rollback_count);
+                for tolerance in [Tolerance::Minority, Tolerance::Single] {
+                    let expected =
+                        constant.has_quorum(tolerance, get_reply) && intact_count >= minority;
+                    assert_eq!(growing.has_quorum(tolerance, get_reply), expected, "{replies:08b}");
+                }
+            }
+        }
+    }
+
     #[test]
     fn joint_configuration_needs_a_quorum_in_both_sets() {
         let voter_sets = vec![[0, 1, 2].into(), [0, 3, 4].into()];
