@@ -209,3 +209,31 @@ fn served_task_cannot_be_failed_after_a_rebooted_replica_has_crashed_on_it() {
         simulation.assert_failure_is_refused(leader, task_uid);
     });
 }
+
+#[test]
+fn unapplied_task_can_be_failed_once_it_has_timed_out_after_a_power_loss() {
+    run_cluster(3, |simulation, leader, _| {
+        simulation.wait_for_truncation();
+        let task_uid = simulation.send_stalled_write(leader, &[]);
+        (0..3).for_each(|index| simulation.crash_host(index));
+        (0..3).for_each(|index| simulation.start_without_batches(index));
+        simulation.run_for_millis(5000);
+        simulation.assert_failure_is_refused(leader, task_uid);
+        simulation.run_for_millis(20_000);
+        simulation.fail_task(leader, task_uid).unwrap();
+    });
+}
+
+#[test]
+fn served_task_cannot_be_failed_after_a_data_directory_is_restored_without_a_reboot() {
+    run_cluster(5, |simulation, leader, followers| {
+        simulation.run_for_millis(1000);
+        let copy = simulation.hosts[followers[2]].disk.lock_image().clone();
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        followers[2..].iter().for_each(|index| simulation.kill_process(*index));
+        simulation.replace_disk(followers[2], copy);
+        followers[2..].iter().for_each(|index| simulation.start_without_batches(*index));
+        simulation.run_for_millis(4000);
+        simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
