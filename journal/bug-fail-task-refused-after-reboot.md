@@ -15,4 +15,4 @@ times. An I/O error or a hang is no crash.
 
 **Cost.** The limit of that check is wider: an operator can fail a served, unfinished task if one of its two
 replicas has rebooted and then needs more than 20 s for it. Only an fsync for each batch could tell the two
-cases apart.
+cases apart. `served_task_cannot_be_failed_after_a_rebooted_replica_has_timed_out_on_it` is expected to fail.

@@ -356,8 +356,11 @@ fn a_transfer_survives_a_power_loss_at_any_operation() {
 fn unreadable_files_stay_until_another_checkpoint_is_committed() {
     let disk = FaultyDisk::default();
     let (engine, positions) = create_loaded_engine(&disk);
-    let (names, mut target) =
+    let (mut names, mut target) =
         (disk.list_index_files(), Checkpoint::clone(&engine.get_committed_checkpoint().unwrap()));
+    // A varying number of files of older versions still await their deletion.
+    names.retain(|name| target.files.iter().any(|file| name.starts_with(&file.hash.to_string())));
+    assert_eq!(names.len(), target.files.len());
     disk.faults.lock().error_source = Some((SeededRandom::new(0), 1.0));
     assert!(matches!(engine.verify_files(), Err(EngineError::Io(_))));
     assert!(matches!(engine.load_committed_state(), Err(EngineError::Io(_))));

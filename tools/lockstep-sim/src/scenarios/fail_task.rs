@@ -237,3 +237,16 @@ fn served_task_cannot_be_failed_after_a_data_directory_is_restored_without_a_reb
         simulation.assert_failure_is_refused(leader, task_uid);
     });
 }
+
+#[test]
+#[should_panic(expected = "a served task was failed")]
+fn served_task_cannot_be_failed_after_a_rebooted_replica_has_timed_out_on_it() {
+    run_cluster(5, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        followers[2..].iter().for_each(|index| simulation.crash_host(*index));
+        followers[2..].iter().for_each(|index| simulation.start_without_batches(*index));
+        simulation.run_for_millis(25_000);
+        simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
