@@ -19,5 +19,12 @@ write's own arrival if no later write may precede it, so a feed that other write
 **Cost.** `queuedMs` usually counts from the arrival. A write that was listed out of order can be refused after a
 leader change, although it conflicts with no later task.
 
-**Open.** A new leader finds no later task that has been both truncated and deleted from the task history. The
-expected failure is `delayed_write_reverts_no_later_write_whose_task_was_deleted`. No fix was tried.
+## Open
+
+Eight of seeds 0 to 3,999 still fail that check. The causes are inferred from their logs, and no fix was tried.
+
+| Seeds | Cause |
+| --- | --- |
+| 2155, 3059, 3178, 3296 | A new leader's search for later tasks ends at one that is both truncated and deleted from the task history. The expected failure is `delayed_write_reverts_no_later_write_whose_task_was_deleted` |
+| 2218, 2371, 2941 | A majority of the voters has had clock errors, which is outside the fault model |
+| 1587 | The later task had been canceled, so the product sees no conflict, and nothing is reverted |
