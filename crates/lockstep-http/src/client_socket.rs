@@ -22,6 +22,9 @@ const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 /// The node may have been paused during a longer request, so those pipelined behind it have waited too.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
 
+/// The end of a chunked body without trailers.
+const CHUNKED_BODY_END: &[u8] = b"\r\n0\r\n\r\n";
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClientSocket {
     /// Open for as long as a request of the connection is being served.
@@ -114,8 +117,11 @@ impl ClientConnection for WriteConnection {
     }
 
     fn has_later_bytes(&self) -> bool {
-        let read_bytes = self.state.read_bytes.load(Ordering::Relaxed);
-        self.request_bytes.is_some_and(|request_bytes| read_bytes > request_bytes)
+        let ConnectionState { read_bytes, read_suffix, .. } = &*self.state;
+        match self.request_bytes {
+            Some(request_bytes) => read_bytes.load(Ordering::Relaxed) > request_bytes,
+            None => !read_suffix.load(Ordering::Relaxed).to_be_bytes().ends_with(CHUNKED_BODY_END),
+        }
     }
 }
 
@@ -153,6 +159,32 @@ mod tests {
     use std::os::fd::AsRawFd;
 
     use super::*;
+
+    /// Whether `later_bytes` are detected behind a chunked body, in reads of `read_size` bytes.
+    fn detect_later_bytes(later_bytes: &str, read_size: usize) -> bool {
+        let (entry, _) = crate::connections::ConnectionTable::default().add_connection(-1);
+        let bytes = format!("2\r\n[]\r\n0\r\n\r\n{later_bytes}").into_bytes();
+        bytes.chunks(read_size).for_each(|bytes| entry.state.record_read(bytes));
+        let request = hyper::Request::builder().header(TRANSFER_ENCODING, "chunked").body(());
+        let (head, ()) = request.unwrap().into_parts();
+        WriteConnection::new(entry.state.clone(), &head, 0).has_later_bytes()
+    }
+
+    #[test]
+    fn a_request_behind_a_chunked_body_is_detected() {
+        for read_size in [1, 5, 1000] {
+            assert!(!detect_later_bytes("", read_size));
+            assert!(detect_later_bytes("POST / HTTP/1.1\r\nContent-Length: 0\r\n\r\n", read_size));
+        }
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the later request is undetected")]
+    fn a_chunked_request_behind_a_chunked_body_is_detected() {
+        let request = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n";
+        assert!(detect_later_bytes(request, 1000), "the later request is undetected");
+    }
 
     #[test]
     fn a_pipelined_request_arrives_when_its_predecessor_is_answered() {

@@ -2,7 +2,7 @@
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{AbortHandle, AbortRegistration};
@@ -38,6 +38,8 @@ pub(crate) struct ConnectionState {
     pub client_socket: Mutex<ClientSocket>,
     /// The plaintext bytes that were read since the last response.
     pub read_bytes: AtomicU64,
+    /// The last 8 plaintext bytes that were read, in big-endian order.
+    pub read_suffix: AtomicU64,
     activity: Mutex<Activity>,
     abort_handle: AbortHandle,
 }
@@ -46,6 +48,14 @@ pub(crate) struct ConnectionState {
 pub(crate) struct BusyGuard(Arc<ConnectionState>);
 
 impl ConnectionState {
+    pub(crate) fn record_read(&self, bytes: &[u8]) {
+        self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let last_bytes = &bytes[bytes.len().saturating_sub(size_of::<u64>())..];
+        let suffix = self.read_suffix.load(Ordering::Relaxed);
+        let suffix = last_bytes.iter().fold(suffix, |suffix, &byte| suffix << 8 | u64::from(byte));
+        self.read_suffix.store(suffix, Ordering::Relaxed);
+    }
+
     pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {
         self.set_activity(Activity::Busy);
         BusyGuard(self.clone())
@@ -93,6 +103,7 @@ impl ConnectionTable {
             socket,
             client_socket: ClientSocket::new(socket).into(),
             read_bytes: AtomicU64::new(0),
+            read_suffix: AtomicU64::new(0),
             activity,
             abort_handle,
         });

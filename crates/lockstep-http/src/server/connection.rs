@@ -59,7 +59,7 @@ impl Connection {
         let config = &self.api.config;
         let mut stream = InspectReader::new(stream, |bytes| {
             if let Some(entry) = &self.entry {
-                entry.state.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                entry.state.record_read(bytes);
             }
         });
         let service = service_fn(|request| async {
