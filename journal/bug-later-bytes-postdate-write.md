@@ -15,7 +15,12 @@ body separately.
 
 **Cost.** One atomic addition for each read. A stall below 125 ms can escape the detection.
 
-**Open.** That short stall, and a chunked body, whose size on the connection is unknown. Treating every chunked write
-as uncertain was rejected: it would refuse consecutive writes of one document after any scheduling delay. The
-expected failures are `pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node` and
+**Chunked bodies.** Their size on the connection is unknown, so a connection keeps its last 8 bytes. Unless they are
+the end of a chunked body, later bytes have arrived. Trailers count as later bytes. Treating every chunked write as
+uncertain was rejected: it would refuse consecutive writes of one document after any scheduling delay. The test is
 `pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node`.
+
+**Open.** The short stall: a shorter tick, which was not tried, would refuse pipelined writes after ordinary scheduling
+delays. Also a chunked request behind a chunked write. The expected failures are
+`pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node` and
+`a_chunked_request_behind_a_chunked_body_is_detected`.

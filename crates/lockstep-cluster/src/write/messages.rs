@@ -61,6 +61,9 @@ pub(super) struct Submission {
     pub changes_version_attribute: bool,
     /// As in `TaskRequest`.
     #[serde(default)]
+    pub first_unapplied_task_uid: Option<TaskUid>,
+    /// As in `TaskRequest`.
+    #[serde(default)]
     pub validation_error: Option<ApiError>,
     /// The request's hash under the opposite `allow_index_creation`. That is a permission of the API
     /// key, which may have been created again with other actions before a retry.

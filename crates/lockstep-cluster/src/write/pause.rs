@@ -73,35 +73,3 @@ impl PauseDetector {
         *last_pause_end
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    struct ManualClock(Mutex<Duration>);
-
-    impl Clock for ManualClock {
-        fn get_wall_time_micros(&self) -> u64 {
-            0
-        }
-
-        fn get_boot_time(&self) -> Duration {
-            *self.0.lock()
-        }
-
-        fn get_boot_id(&self) -> Option<u128> {
-            None
-        }
-    }
-
-    /// A known issue. A pipelined request postdates a write that waits in such a pause.
-    #[test]
-    #[should_panic(expected = "the pause is undetected")]
-    fn pause_of_60_ms_is_detected() {
-        let clock = Arc::new(ManualClock(Duration::from_secs(1).into()));
-        let detector = PauseDetector::new(clock.clone());
-        *clock.0.lock() += Duration::from_millis(60);
-        let duration = detector.get_max_unread_duration(clock.get_boot_time());
-        assert!(!duration.is_zero(), "the pause is undetected");
-    }
-}

@@ -46,6 +46,9 @@ pub struct TaskRequest {
     /// Set for a settings change that alters the result of document writes. It passes none of them,
     /// and none passes it.
     pub changes_version_attribute: bool,
+    /// For a settings change that names `versionAttribute`: the first task that the compared
+    /// settings do not reflect. The leader sets `changes_version_attribute` if they may be outdated.
+    pub first_unapplied_task_uid: Option<TaskUid>,
     /// The answer, unless the request repeats one with its idempotency key. For a check against
     /// state that may have changed since the original request.
     pub validation_error: Option<ApiError>,
@@ -62,6 +65,7 @@ impl TaskRequest {
             client,
             original_enqueued_at: None,
             changes_version_attribute: false,
+            first_unapplied_task_uid: None,
             validation_error: None,
         }
     }
@@ -200,6 +204,7 @@ impl SubmitTask {
             position_token: None,
             declared_bytes: 0,
             changes_version_attribute: request.changes_version_attribute,
+            first_unapplied_task_uid: request.first_unapplied_task_uid,
             validation_error: request.validation_error,
             alternate_request_hash,
         };

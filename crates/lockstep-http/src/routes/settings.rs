@@ -73,10 +73,9 @@ async fn submit_patch(
         index_uid: request.index_uid.clone(),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
     };
-    let index = api
-        .engine
-        .get_version()
-        .and_then(|version| version.get_index(&request.index_uid).ok().cloned());
+    let version = api.engine.get_version();
+    let position = version.as_ref().and_then(|version| version.position);
+    let index = version.and_then(|version| version.get_index(&request.index_uid).ok().cloned());
     let default_settings = Settings::default();
     let settings = index.as_ref().map_or(&default_settings, |index| index.settings());
     let details = patch.to_json();
@@ -85,6 +84,9 @@ async fn submit_patch(
             name.as_str() != settings.version_attribute.as_deref()
                 || may_have_newer_settings(api, &request.index_uid)
         }),
+        first_unapplied_task_uid: details
+            .get("versionAttribute")
+            .map(|_| position.map_or(0, |position| position.task_uid + 1)),
         validation_error: patch
             .check_list_lengths()
             .and_then(|()| patch.check_synonyms(settings))

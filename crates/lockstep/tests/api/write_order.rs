@@ -261,7 +261,6 @@ async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Resul
 }
 
 #[tokio::test]
-#[should_panic(expected = "the earlier write was not refused")]
 async fn pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node() {
     check_write_before_pipelined_request(true).await.unwrap();
 }

@@ -389,3 +389,57 @@ fn writes_wait_for_earlier_ones_while_several_nodes_are_slow() {
         assert_eq!([delayed, later].map(|write| simulation.wait_for_uid(&write)), [Ok(3), Ok(4)]);
     });
 }
+
+#[test]
+fn queued_write_does_not_revert_a_later_one_after_the_leader_restarts() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(500);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&later), Ok(1));
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let (request, body) = simulation.record_request(request, 1, FEED_BYTES);
+        let body = futures::stream::iter(body).then(|body| async move {
+            tokio::time::sleep(Duration::from_millis(800)).await;
+            Ok(body)
+        });
+        let feed = simulation.submit_stream(followers[0], request, body.boxed());
+        simulation.wait_for_queue_length(leader, 1);
+        simulation.run_for_millis(700);
+        let restarted_hosts = [&[leader], &followers[1..]].concat();
+        restarted_hosts.iter().for_each(|&index| simulation.kill_process(index));
+        simulation.start_hosts(&restarted_hosts);
+        // The submitter accepts no clock sample with such a round trip.
+        let delays = restarted_hosts
+            .iter()
+            .map(|&index| ((index, followers[0]), Duration::from_millis(1050)));
+        simulation.router.lock().link_delays.extend(delays);
+        simulation.wait_until(|simulation| simulation.find_leader().is_some());
+        simulation.run_for_millis(3000);
+        simulation.router.lock().link_delays.clear();
+        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[test]
+fn repeated_version_attribute_waits_for_a_feed_only_if_its_node_missed_a_change() {
+    run_cluster(3, |simulation, leader, followers| {
+        let index_uid = VALID_INDEX.into();
+        let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
+        let request = TaskRequest::new(TaskOperation::Index(operation));
+        let change = TaskRequest { changes_version_attribute: true, ..request.clone() };
+        assert_eq!(simulation.run_request(leader, change, SMALL_BYTES), Ok(1));
+        for (first_uid, expected) in [(1, [2, 3]), (4, [5, 4])] {
+            simulation.run_for_millis(1000);
+            let feed = simulation.send_compressed_feed(leader, 2 * LEASE_DURATION, true);
+            simulation.wait_for_queue_length(leader, 1);
+            let request =
+                TaskRequest { first_unapplied_task_uid: Some(first_uid), ..request.clone() };
+            let settings = simulation.send_request(followers[0], request, 2, SMALL_BYTES);
+            let uids = [feed, settings].map(|write| simulation.wait_for_uid(&write));
+            assert_eq!(uids, expected.map(Ok));
+        }
+    });
+}

@@ -139,12 +139,18 @@ impl Registrar {
             submission.arrival_stamp.take_if(|_| cluster_version < ARRIVAL_ORDER_VERSION).is_some();
         let arrival_time =
             submission.arrival_stamp.map(|stamp| stamp.to_leader_time(clock, arrived_at));
+        let build_clock_error =
+            || AttemptError::from_transient_cause("this node cannot read the leader's clock");
+        // A stamp may name this node's previous process until the submitter's next sample. A write
+        // that is positioned without an arrival time would skip the inversion check.
+        let may_position_write = !submission.is_heartbeat && submission.intent != Intent::Abandon;
+        if may_position_write && matches!(arrival_time, Some(None)) {
+            return Err(build_clock_error());
+        }
         if !submission.is_queued {
             let delay = submission.first_sent_at.and_then(|time| clock.measure_delay(time));
             let (Some(delay), None | Some(Some(_))) = (delay, arrival_time) else {
-                return Err(AttemptError::from_transient_cause(
-                    "this node cannot read the leader's clock",
-                ));
+                return Err(build_clock_error());
             };
             submission.is_abandoned |= delay > MAX_PAUSE;
             is_late = submission.age + delay > MAX_UNCONFIRMED_DELAY

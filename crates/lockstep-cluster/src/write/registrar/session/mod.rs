@@ -204,6 +204,8 @@ impl<'a> Session<'a> {
                 self.entries.len() - 1
             }
         };
+        arrival.submission.changes_version_attribute |=
+            self.may_have_newer_version_attribute(offset, &arrival.submission);
         let is_positioned = self.entries[offset].work.arrival_time.is_some();
         let entry = &mut self.entries[offset];
         let is_first_attempt = entry.work.is_first_attempt(&arrival.submission);

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lockstep_tasks::{RequestId, TaskOperation, TaskState, TaskType};
+use lockstep_tasks::{ReplayTask, RequestId, TaskOperation, TaskState, TaskType};
 use lockstep_types::{IndexOperation, PayloadRef, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ use crate::apply::Preparer;
 use crate::replica::ReplicaContext;
 use crate::write::arrival_time::{ArrivalTime, MAX_CONCURRENT_INTERVAL};
 use crate::write::entry::{Entry, InversionCheck, JobHandle, Listing, Stage};
-use crate::write::messages::Intent;
+use crate::write::messages::{Intent, Submission};
 use crate::write::order::{Position, Scope, WriteSetState, find_conflict};
 
 /// Whatever delayed a write has delayed others too, and releases them in any order. So a write that
@@ -100,6 +100,41 @@ impl Session<'_> {
             self.entries[offset].work.inversion_check = check;
         }
         offset
+    }
+
+    /// Whether a write that the submitter of the entry at `offset` had not applied may change the
+    /// `versionAttribute` with which it compared `submission`.
+    pub(super) fn may_have_newer_version_attribute(
+        &self,
+        offset: usize,
+        submission: &Submission,
+    ) -> bool {
+        let (Some(first_uid), false) =
+            (submission.first_unapplied_task_uid, submission.is_heartbeat)
+        else {
+            return false;
+        };
+        let position = &self.entries[offset].position;
+        let follows_index_change = self.entries[..offset].iter().any(|other| {
+            other.position.scope == Scope::Index && other.position.shares_index(position)
+        });
+        let is_same_index = |uid: &str| position.index_uids.iter().any(|other| other == uid);
+        let may_change_attribute = |task: &ReplayTask| {
+            use IndexOperation::{DeleteIndex, SwapIndexes, UpdateIndex};
+            task.operation.as_ref().is_some_and(|operation| {
+                let may_replace_index = matches!(
+                    operation,
+                    DeleteIndex { .. } | SwapIndexes { .. } | UpdateIndex { .. }
+                );
+                (may_replace_index || task.changes_version_attribute)
+                    && operation.list_index_uids().into_iter().any(is_same_index)
+            })
+        };
+        let consensus = &self.registrar.context.consensus;
+        follows_index_change
+            || consensus.read_state(|state| {
+                state.get_replay_tasks_from(first_uid).any(may_change_attribute)
+            })
     }
 
     /// Moves the entry at `offset` before the later writes that are not yet proposed.
