@@ -18,6 +18,6 @@ The history keeps the versions between which a top-level field was last an objec
 
 **Open.** Below the top level, the history does not record that an object was replaced: `dotted_keys::a_late_dotted_key_is_removed_with_its_nested_object` is expected to fail. So is `a_late_object_removes_a_dotted_key_that_ties_with_null`: if a dotted key and the `null` share a version, the index does not know which arrived first, and keeps the key as it does for one row with both.
 
-**Tests.** `dotted_keys.rs`. One row of `writes::a_dotted_key_updates_the_nested_value` expected the stale key. The update in `an_update_that_would_remove_a_nested_primary_key_fails` now keeps its primary key, so the test uses one that removes it.
+**Tests.** `dotted_keys.rs`. `a_late_value_between_an_object_and_a_dotted_key_loses_nothing` allows the measured refusals and no more: 26 of 288 tasks, or 21 if the field is filterable. One row of `writes::a_dotted_key_updates_the_nested_value` expected the stale key. The update in `an_update_that_would_remove_a_nested_primary_key_fails` now keeps its primary key, so the test uses one that removes it.
 
 **Cost.** Four versions for each field whose object was replaced. During cluster version 2, a `PUT` with dotted keys, or with objects or arrays for an index that has dotted keys, is resolved while it is applied. Not measured.

@@ -10,4 +10,4 @@
 
 **Test.** `floors::a_dotted_key_changes_the_object_of_a_new_document_without_versions`.
 
-**Cost.** A `PUT` reads the keys of each new document once more, and during cluster version 2 it does so while it is applied. The time was not measured. A row whose dotted key leads through its own array now fails for a new id too.
+**Cost.** A `PUT` reads the keys of each new document once more, and during cluster version 2 it does so while it is applied. The time was not measured. The first fix merged too many rows: see [bug-new-document-merges-flat-columns.md](bug-new-document-merges-flat-columns.md).

@@ -313,8 +313,10 @@ impl WriteRules<'_> {
                 (Action::Update(update), editor @ None)
                     if self.merges_new_documents && has_overlapping_keys(update) =>
                 {
-                    let editor = editor.insert(DocumentEditor::new("{}", std::iter::empty()));
-                    self.merge_update(editor, update, version, |_| {})?
+                    let editor =
+                        editor.insert(DocumentEditor::new(update, std::iter::repeat(version)));
+                    editor.merge_duplicate_paths(version)?;
+                    (true, false)
                 }
                 (Action::Replace(document) | Action::Update(document), None) => {
                     editor = Some(DocumentEditor::new(document, std::iter::repeat(version)));
@@ -398,6 +400,11 @@ impl WriteRules<'_> {
                     editor.check_path_case(field.key, |path| {
                         keys.contains(path) || counts_by_lowercase[&field.key.to_lowercase()] > 1
                     })?;
+                    if let Some(change) = editor.find_change_below_newer_array(field, version) {
+                        on_change(change);
+                        is_outdated |= self.is_content(field.key);
+                        continue;
+                    }
                 }
                 // A dotted key cannot enter an array, so it stays beside that of its own update.
                 let shadowing =
@@ -464,10 +471,11 @@ pub(super) fn has_dotted_key(document: &str) -> bool {
     iterate_fields(document).any(|field| field.key.contains('.'))
 }
 
-/// Whether `row` has a key such as `size.width` beside `size`. Stored verbatim, such an update would
-/// give another document than when it is merged into an older write.
+/// Whether `row` has a key such as `size.width` beside an object or array `size`. Stored verbatim,
+/// such an update would give another document than when it is merged into an older write.
 pub(super) fn has_overlapping_keys(row: &str) -> bool {
-    let keys = LazyCell::new(|| foldhash::HashSet::from_iter(iterate_fields(row).map(|it| it.key)));
+    let containers = iterate_fields(row).filter(|field| field.value.starts_with(['{', '[']));
+    let keys = LazyCell::new(|| foldhash::HashSet::from_iter(containers.map(|field| field.key)));
     let mut parents = iterate_fields(row).flat_map(|field| iterate_parent_paths(field.key));
     parents.any(|parent| keys.contains(parent))
 }

@@ -10,7 +10,7 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use self::key_index::KeyIndex;
 use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, WriteVersion};
-use crate::{RawField, iterate_fields, iterate_members, iterate_parent_paths};
+use crate::{RawField, iterate_fields, iterate_members, iterate_parent_paths, strip_parent_path};
 
 /// By escaped key.
 type Fields<'a> = IndexMap<&'a str, Field<'a>, foldhash::fast::RandomState>;
@@ -192,6 +192,17 @@ fn find_dotted_keys(
     }
 }
 
+/// Whether the JSON `value`, or one of its elements, has the escaped dotted `path`.
+fn has_nested_path(value: &str, path: &str) -> bool {
+    match value.as_bytes().first() {
+        Some(b'[') => iterate_members(value).any(|element| has_nested_path(element, path)),
+        Some(b'{') => iterate_fields(value).any(|RawField { key, value }| {
+            key == path || strip_parent_path(path, key).is_some_and(|it| has_nested_path(value, it))
+        }),
+        _ => false,
+    }
+}
+
 /// Sets the dotted `key` below the top level, and creates the objects that it names.
 fn set_nested_value<'a>(
     (fields, key_index): (&mut Fields<'a>, &mut KeyIndex<'a>),
@@ -300,14 +311,14 @@ impl<'a> DocumentEditor<'a> {
         self.fields.get(key).is_some_and(Field::is_object)
     }
 
-    /// Removes the top-level dotted keys below `parent` whose version satisfies `predicate`.
+    /// Removes the top-level dotted keys below `parent` that satisfy `predicate`.
     pub fn remove_dotted_keys(
         &mut self,
         parent: &str,
-        mut predicate: impl FnMut(WriteVersion) -> bool,
+        mut predicate: impl FnMut(&str, WriteVersion) -> bool,
     ) {
         for index in self.key_index.list_dotted_keys(&self.fields, parent) {
-            if predicate(self.fields[index].version) {
+            if self.fields.get_index(index).is_some_and(|(key, it)| predicate(key, it.version)) {
                 self.fields[index] = Field { node: Node::Removed, version: WriteVersion::LOWEST };
             }
         }
@@ -371,8 +382,9 @@ impl<'a> DocumentEditor<'a> {
         is_in_update: impl Fn(&str) -> bool,
     ) -> Result<(), ApiError> {
         let (mut fields, mut key_index, mut rest) = (&mut self.fields, &mut self.key_index, key);
-        while let Some((index, nested_key)) = locate_field(fields, rest)? {
-            let Some(nested_key) = nested_key else { return Ok(()) };
+        while let Some(location) = locate_field(fields, rest).transpose() {
+            // `set_field` rejects a path through an array, unless the write is outdated.
+            let Ok((index, Some(nested_key))) = location else { return Ok(()) };
             ((fields, key_index), rest) = (fields[index].enter_object(), nested_key);
         }
         let prefix = &key[..key.len() - rest.len()];
@@ -387,6 +399,53 @@ impl<'a> DocumentEditor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Moves the value of each dotted key into the object that also has its path.
+    pub fn merge_duplicate_paths(&mut self, version: WriteVersion) -> Result<(), ApiError> {
+        let (mut indexes, mut duplicates) = (Vec::new(), Vec::new());
+        // This rule selects only the keys whose paths an object has.
+        let shadowing = Shadowing::Version2;
+        for (&key, field) in &self.fields {
+            let value = field.read_value();
+            find_dotted_keys(&self.fields, &mut key.to_owned(), &value, shadowing, &mut indexes);
+        }
+        for index in indexes {
+            if let Some((&key, field)) = self.fields.get_index_mut(index)
+                && let Node::Json(value) = std::mem::replace(&mut field.node, Node::Removed)
+            {
+                duplicates.push(RawField { key, value });
+            }
+        }
+        duplicates.sort_by_key(|field| field.key.len());
+        for field in duplicates {
+            self.set_field(field, version, shadowing, |_| {})?;
+        }
+        Ok(())
+    }
+
+    /// Returns the outdated change if an array above `version` removes the dotted key of `field`.
+    pub fn find_change_below_newer_array(
+        &mut self,
+        field: RawField<'a>,
+        version: WriteVersion,
+    ) -> Option<FieldChange<'a, '_>> {
+        locate_field(&self.fields, field.key).err()?;
+        let mut parents = iterate_parent_paths(field.key).rev();
+        let (&key, array) = parents.find_map(|parent| self.fields.get_key_value(parent))?;
+        // An array removes no key if its own row has a dotted key below it.
+        let siblings = self.key_index.list_dotted_keys(&self.fields, key);
+        let mut siblings = siblings.into_iter().map(|index| &self.fields[index]);
+        let is_removed = array.version > version
+            && !siblings.any(|it| it.is_present() && it.version >= array.version)
+            && has_nested_path(&array.read_value(), &field.key[key.len() + 1..]);
+        is_removed.then_some(FieldChange {
+            field,
+            version,
+            stored: Some((key, array)),
+            is_outdated: true,
+            has_shadowed_keys: false,
+        })
     }
 
     /// Applies one member of an update. Returns `false` if the stored field is newer.

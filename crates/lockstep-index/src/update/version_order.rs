@@ -209,6 +209,7 @@ impl<'a> VersionedDocument<'a> {
         version: WriteVersion,
     ) -> Result<(bool, bool), ApiError> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
+        let added_keys = self.collect_added_keys(write.action);
         let newer_writes = self.revert_dotted_writes(write.action, version)?;
         self.record_replaced_objects(write.action, version)?;
         let (is_applied, mut is_outdated) = match write.action {
@@ -257,7 +258,7 @@ impl<'a> VersionedDocument<'a> {
                 history.forget_values(key, current);
             }
         }
-        is_outdated |= self.remove_replaced_keys(write.action, version)?;
+        is_outdated |= self.remove_replaced_keys(write.action, version, &added_keys)?;
         Ok((is_applied, is_outdated))
     }
 
@@ -330,8 +331,19 @@ impl<'a> VersionedDocument<'a> {
         };
         let is_changed =
             |key: &str| names.as_ref().is_none_or(|names| names.contains(get_top_level_name(key)));
+        // A dotted key beside its object stays there, unless the update sets one of its parents.
+        let mut kept_keys = foldhash::HashSet::default();
+        if let Action::Update(row) = action {
+            let row_keys = foldhash::HashSet::from_iter(iterate_fields(row).map(|field| field.key));
+            kept_keys.extend(self.editor.iterate_keys().map(|(key, _)| key).filter(|key| {
+                self.editor.has_object(get_top_level_name(key))
+                    && !iterate_parent_paths(key).any(|parent| row_keys.contains(parent))
+            }));
+        }
         // A deletion adds no object that could absorb a dotted key, so the key keeps its position.
-        let is_reverted = |key: &str| !matches!(action, Action::Delete) && is_changed(key);
+        let is_reverted = |key: &str| {
+            !matches!(action, Action::Delete) && is_changed(key) && !kept_keys.contains(key)
+        };
         let mut writes = self.editor.extract_dotted_keys(version, is_reverted);
         for (key, object) in &mut self.dotted_writes {
             if object.base > version || !is_changed(key) {

@@ -6,27 +6,34 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{FloorCondition, History, Stamp};
-use crate::get_top_level_name;
+use crate::iterate_parent_paths;
 
 /// An id keeps the documents of at most this many deletions. Each has the previous one in its stamp.
 const MAX_NESTING_DEPTH: usize = 4;
 
-/// The hashes of the top-level names whose values a [`RemovedDocument`] lacks.
+/// The hash seeds of an omitted path and of a path that contains one.
+const PATH_SEED: u64 = 0;
+const PARENT_SEED: u64 = 1;
+
+/// The hashes of the paths whose values a [`RemovedDocument`] lacks, and of their parents.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct OmittedNames(BTreeSet<u32>);
 
 impl OmittedNames {
     pub fn insert_path(&mut self, path: &str) {
-        self.0.insert(hash_top_level_name(path));
+        self.0.insert(hash_path(path, PATH_SEED));
+        self.0.extend(iterate_parent_paths(path).map(|parent| hash_path(parent, PARENT_SEED)));
     }
 
     pub fn may_contain_path(&self, path: &str) -> bool {
-        !self.0.is_empty() && self.0.contains(&hash_top_level_name(path))
+        let paths = iterate_parent_paths(path).chain([path]).map(|path| (path, PATH_SEED));
+        let mut entries = paths.chain([(path, PARENT_SEED)]);
+        !self.0.is_empty() && entries.any(|(path, seed)| self.0.contains(&hash_path(path, seed)))
     }
 }
 
-fn hash_top_level_name(path: &str) -> u32 {
-    twox_hash::XxHash3_64::oneshot(get_top_level_name(path).as_bytes()) as u32
+fn hash_path(path: &str, seed: u64) -> u32 {
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, path.as_bytes()) as u32
 }
 
 pub(crate) struct RemovedDocument {

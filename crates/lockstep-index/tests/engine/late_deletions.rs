@@ -143,3 +143,33 @@ fn a_late_write_fails_if_a_filter_between_two_equal_versions_may_match() {
         assert_rejected(&engine, late_write);
     }
 }
+
+#[test]
+fn a_deleted_document_keeps_a_filterable_path_beside_large_values() {
+    let text = "x".repeat(300);
+    let columns = (0..400).map(|index| (format!("product.{index}"), json!("x")));
+    for mut part in [
+        json!({ "product.text": text, "product.supplier": "north" }),
+        json!({ "product": { "text": text, "supplier": "north" } }),
+        Value::from_iter(columns.chain([("product.supplier".to_owned(), json!("north"))])),
+    ] {
+        (part["id"], part["stock"]) = (json!(1), json!(0));
+        let engine = create_engine();
+        let create_settings =
+            |path| Task::update_settings(json!({ "filterableAttributes": [path, "stock"] }));
+        apply_tasks(
+            &engine,
+            [
+                create_settings("product.supplier"),
+                Task::replace_documents(part).with_version(1),
+                update_price(1, 5),
+                create_deletion("stock = 0", 6),
+                create_deletion("product.supplier = south", 3),
+            ],
+        );
+        // These filters would delete the document before the update at version 5.
+        assert_rejected(&engine, create_deletion("product.supplier = north", 3));
+        apply_tasks(&engine, [create_settings("product")]);
+        assert_rejected(&engine, create_deletion("product.text EXISTS OR product.0 EXISTS", 3));
+    }
+}

@@ -1,6 +1,6 @@
 //! The fields that have columns under an index's settings.
 
-use crate::{RankingRule, Settings, get_top_level_name};
+use crate::{RankingRule, Settings, get_top_level_name, is_path_within};
 
 impl Settings {
     /// Whether the dotted `path` is filterable, facet-searchable, sortable, distinct or ranked by.
@@ -19,12 +19,23 @@ impl Settings {
 
     /// Iterates over the top-level fields that could have a column. `*` stands for all.
     pub(crate) fn iterate_column_names(&self) -> impl Iterator<Item = &str> {
+        self.iterate_column_patterns()
+            .map(|path| if path.contains('*') { "*" } else { get_top_level_name(path) })
+    }
+
+    /// Whether the value at the dotted `path` could be part of a column.
+    pub(crate) fn may_overlap_columns(&self, path: &str) -> bool {
+        self.iterate_column_patterns().any(|pattern| {
+            pattern.contains('*') || is_path_within(path, pattern) || is_path_within(pattern, path)
+        })
+    }
+
+    fn iterate_column_patterns(&self) -> impl Iterator<Item = &str> {
         let patterns = self.filterable_attributes.iter().flat_map(|rule| rule.patterns());
         let paths = patterns.chain(&self.sortable_attributes).chain(&self.distinct_attribute);
         paths
             .map(String::as_str)
             .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute))
-            .map(|path| if path.contains('*') { "*" } else { get_top_level_name(path) })
     }
 
     /// Whether the top-level field `name`, or one nested in it, could have a column.

@@ -12,7 +12,7 @@ use super::VersionedDocument;
 use crate::update::decision::{Action, Write, WriteResult};
 use crate::update::past_state::{PastState, has_recorded_values, hash_path_value, overlaps_path};
 use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion};
-use crate::{RawField, push_field, unescape_string};
+use crate::{RawField, Settings, iterate_fields, push_field, unescape_string};
 
 /// Most bytes of the values that a floor's filter reads, and of the other kept values.
 const MAX_KEPT_BYTES: usize = 4096;
@@ -22,6 +22,34 @@ const PLACEHOLDER_PREFIX: &str = "\\u0000";
 
 /// Decoding this many bytes of a [`RemovedDocument`] counts as visiting one field.
 const BYTES_PER_FIELD: usize = 32;
+
+fn is_large_object(value: &str) -> bool {
+    value.starts_with('{') && value.len() > MAX_PAST_VALUE_BYTES
+}
+
+/// Returns `object`, which is at `path`, without the members that have no column or exceed
+/// `MAX_PAST_VALUE_BYTES`. Appends their paths to `omitted_paths`.
+fn prune_object(
+    settings: &Settings,
+    path: &str,
+    object: &str,
+    omitted_paths: &mut Vec<String>,
+) -> String {
+    let mut json = "{}".to_owned();
+    for RawField { key, value } in iterate_fields(object) {
+        let path = format!("{path}.{}", unescape_string(key));
+        let has_columns = settings.may_overlap_columns(&path);
+        if has_columns && is_large_object(value) {
+            let value = &prune_object(settings, &path, value, omitted_paths);
+            push_field(&mut json, RawField { key, value });
+        } else if has_columns && value.len() <= MAX_PAST_VALUE_BYTES {
+            push_field(&mut json, RawField { key, value });
+        } else {
+            omitted_paths.push(path);
+        }
+    }
+    json
+}
 
 impl VersionedDocument<'_> {
     /// Returns the encoded [`RemovedDocument`] for a floor whose filter reads `paths`.
@@ -33,16 +61,25 @@ impl VersionedDocument<'_> {
         let keys = self.editor.iterate_keys().filter(|it| !it.0.starts_with(PLACEHOLDER_PREFIX));
         for (key, version) in keys {
             let is_read = paths.iter().any(|path| overlaps_path(key, path));
-            let is_recorded = has_recorded_values(&self.rules.schema.settings, key);
+            let (settings, path) = (&self.rules.schema.settings, unescape_string(key));
+            let is_recorded = has_recorded_values(settings, key);
             let remaining_bytes = &mut remaining_bytes[usize::from(is_read)];
-            let value = (is_read || is_recorded).then(|| self.editor.read_value(key));
+            let mut omitted_paths = Vec::new();
+            let value = (is_read || settings.may_overlap_columns(&path)).then(|| {
+                let value = self.editor.read_value(key);
+                if is_read || !is_large_object(&value) {
+                    return value;
+                }
+                prune_object(settings, &path, &value, &mut omitted_paths).into()
+            });
             let Some(value) = value.filter(|value| {
                 (is_read || value.len() <= MAX_PAST_VALUE_BYTES)
                     && key.len() + value.len() <= *remaining_bytes
             }) else {
-                omitted_names.insert_path(&unescape_string(key));
+                omitted_names.insert_path(&path);
                 continue;
             };
+            omitted_paths.iter().for_each(|path| omitted_names.insert_path(path));
             *remaining_bytes -= key.len() + value.len();
             push_field(&mut json, RawField { key, value: &value });
             versions.push(version);
@@ -51,7 +88,14 @@ impl VersionedDocument<'_> {
                 history.record_gap(key, (self.floor, version), PastValue::Unknown);
             }
             if let Some(object) = self.dotted_writes.get(key) {
-                history.dotted_writes.insert(key.to_owned(), object.map_text(|it| it.to_string()));
+                let mut object = object.map_text(|it| it.to_string());
+                for (key, (_, value)) in &mut object.writes {
+                    if !is_read && value.len() > MAX_PAST_VALUE_BYTES {
+                        omitted_names.insert_path(&unescape_string(key));
+                        "null".clone_into(value);
+                    }
+                }
+                history.dotted_writes.insert(key.to_owned(), object);
             }
         }
         let mut omitted_versions = BTreeSet::from_iter(self.editor.iterate_versions());

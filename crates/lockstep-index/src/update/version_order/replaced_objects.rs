@@ -92,12 +92,20 @@ impl VersionedDocument<'_> {
         self.history.replaced_objects.insert(key.to_owned(), object);
     }
 
+    /// Returns the keys that `action`, which is not yet inserted, adds beside [`ReplacedObject`]s.
+    pub(super) fn collect_added_keys<'r>(&self, action: Action<'r>) -> foldhash::HashSet<&'r str> {
+        let row = if self.history.replaced_objects.is_empty() { "{}" } else { get_row(action) };
+        let keys = iterate_fields(row).map(|field| field.key);
+        keys.filter(|key| self.editor.get_version(key).is_none()).collect()
+    }
+
     /// Removes the dotted keys that precede the end of a [`ReplacedObject`] once `action` is
     /// inserted. Returns whether one of them has `version`.
     pub(super) fn remove_replaced_keys(
         &mut self,
         action: Action,
         version: WriteVersion,
+        added_keys: &foldhash::HashSet<&str>,
     ) -> Result<bool, ApiError> {
         if version >= self.newest || self.history.replaced_objects.is_empty() {
             return Ok(false);
@@ -110,7 +118,15 @@ impl VersionedDocument<'_> {
             let is_written =
                 objects.contains(key) && object.written == version && version < object.max_end;
             let (mut is_known, mut has_removed_keys) = (true, false);
-            self.editor.remove_dotted_keys(key, |key_version| {
+            let keeps_stored_keys = matches!(action, Action::Update(_)) && !objects.contains(key);
+            self.editor.remove_dotted_keys(key, |dotted_key, key_version| {
+                // A stored key below `min_end` was beside the object, so it outlasts that object.
+                if keeps_stored_keys
+                    && key_version < object.min_end
+                    && !added_keys.contains(dotted_key)
+                {
+                    return false;
+                }
                 let is_removed =
                     key_version < object.min_end || is_written && key_version == version;
                 is_known &= is_removed || key_version >= object.max_end;
