@@ -21,3 +21,8 @@ cluster within 50 ms, and also during a partition.
 `only_a_node_that_the_founders_do_not_list_is_refused`.
 
 **Cost.** One more step on a joined node. `restore` knows the flags as of its generation, not later ones.
+
+**Second fix.** An independent model tester of the fix removed `--join` from the added node's command. Its
+`--peers` list was then new, so the check was skipped. It now also applies to a node with an old member's
+name and address. Test: `only_a_node_that_the_founders_do_not_list_is_refused`, whose case for this
+expected the bug.

@@ -14,10 +14,12 @@ fn find_independent_founders<'a>(
     node: &Member,
     old_members: &'a [Member],
 ) -> Option<&'a BTreeSet<String>> {
-    let has_same_flags =
-        |member: &Member| member.name == node.name && member.founding_peers == node.founding_peers;
-    // A new `--peers` list describes a cluster of other nodes.
-    if node.founding_peers.is_some() && !old_members.iter().any(has_same_flags) {
+    let is_same_node = |member: &Member| {
+        member.name == node.name
+            && (member.address == node.address || member.founding_peers == node.founding_peers)
+    };
+    // A new `--peers` list on a new node describes a cluster of other nodes.
+    if node.founding_peers.is_some() && !old_members.iter().any(is_same_node) {
         return None;
     }
     old_members.iter().flat_map(|member| &member.founding_peers).find(|peers| {
@@ -61,12 +63,14 @@ mod tests {
             (("f", ""), true),
             (("b", "abc"), false),
             (("b", ""), false),
-            (("d", "d"), false),
+            (("d", "d"), true),
             (("x", "xyz"), false),
         ] {
             let founders = find_independent_founders(&build_member(flags), &members);
             assert_eq!(founders.is_some(), is_refused, "{flags:?}");
         }
+        let copy = Member { address: "other-host:7701".into(), ..build_member(("d", "d")) };
+        assert_eq!(find_independent_founders(&copy, &members), None);
         members[0].founding_peers = None;
         assert_eq!(find_independent_founders(&members[3], &members), None);
     }
