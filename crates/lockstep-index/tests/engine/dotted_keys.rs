@@ -255,3 +255,11 @@ fn a_late_replacement_with_a_key_beside_its_object_removes_a_newer_dotted_key() 
     let expected = create_row(1, r#""p":null,"p.sale":2"#);
     assert_eq!(apply_versioned_writes(&writes), expected, "the dotted key remains");
 }
+
+#[test]
+#[should_panic(expected = "the dotted key remains")]
+fn a_late_array_below_null_removes_an_older_dotted_key() {
+    let writes = [(7, r#""p.a":1"#), (9, r#""p":null"#), (8, r#""p":[{"a":2}]"#)];
+    let expected = create_row(1, r#""p":null"#);
+    assert_eq!(apply_versioned_writes(&writes), expected, "the dotted key remains");
+}
