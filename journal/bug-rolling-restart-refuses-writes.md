@@ -37,3 +37,9 @@ connections while it waited for the leader's clock, and a fault script timed out
 **Without enough CPU.** At a load average near 100 on 32 cores, the test passed 8 of 8 runs, one of them on two
 cores. On one shared core it failed every run: all replicas fell up to 120 tasks behind, so `minTaskUid` timed
 out, and writes waited beyond their clients' timeout or were refused as inversions. No fix was tried.
+
+**The test on an overloaded machine.** `rolling_restart_fails_no_request` failed 9 of 9 times at load averages of
+100-215 on 32 cores. In the history that was read, the refused reads had `Lockstep-Read: local` and `minTaskUid`, and
+went to a node that had just restarted and took over 1 s to catch up. That refusal is as documented. Writes also
+exceeded their clients' 3 s, probably because threads at nice 10 starved. The test passed on four cores beside eight
+busy loops. It is unchanged.
