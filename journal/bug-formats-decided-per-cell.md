@@ -12,3 +12,10 @@ as formats of a primary key.
 `a_column_of_decimal_ids_keeps_its_format`.
 
 **Cost.** None known.
+
+**Follow-up.** Another independent model tester found that `00\.000` stored 12990 as 12.99, because a
+mask of over four zeros counted as a code. With one separator it is now ambiguous at any width, so such
+codes outside the primary key need `--map` (`a_padded_mask_that_may_group_thousands_needs_a_type`).
+The id 14 under `0.0000` also lost its zeros beside `13.0460`. It keeps them if its column has a fraction
+under that format; integers alone stay integers, as released
+(`an_integer_id_has_decimals_only_among_decimal_ids`).

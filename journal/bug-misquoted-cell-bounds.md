@@ -24,3 +24,9 @@ if the file violates RFC 4180 elsewhere.
 all read as valid rows is therefore split there.
 So is a cell of more than 20 lines whose first and last lines both end in a digit and a quote. Joining
 at any distance would refuse long files for two unrelated inch marks.
+
+**Follow-up.** Another independent model tester found that `"Pad, size 10",5` was joined with a later
+complete row with `Type A"`, or with `3/4"` after a short row. Such rows stay separate, as released
+(`a_quote_in_a_complete_row_does_not_reopen_a_closed_cell`). The cost is that a misquoted cell with the
+same first and last lines is split. In the last column no cell follows the quote, and the rows are still
+joined and rejected. Both have an expected failure. The generated tests now also bound rejections.

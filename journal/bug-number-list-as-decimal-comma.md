@@ -13,3 +13,7 @@ columns in any row order.
 `a_decimal_point_overrides_an_earlier_comma_in_a_string_column`.
 
 **Cost.** `1234,567` in a string column no longer shows a decimal comma.
+
+**Follow-up.** Another independent model tester found that this cost stored the price `1.250` as 1.25
+beside `1250,500`. Three decimals show a decimal comma again, so the list `1200,800` does too
+(`three_decimals_in_a_string_column_show_a_decimal_comma`).

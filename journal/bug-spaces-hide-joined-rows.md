@@ -13,3 +13,7 @@ Both need version 3.
 The first row may also omit its last cells (`a_short_row_does_not_hide_ditto_marks`).
 
 **Cost.** Beside a padded cell, prose whose lines each have the cell count of the header is refused.
+
+**Follow-up.** Another independent model tester found that this cost refused a valid export with an
+accounting price. The quoted cell must now contain a padded amount too
+(`a_multi_line_description_beside_a_padded_amount_is_accepted`).

@@ -465,3 +465,18 @@ fn no_object_before_trailing_text_in_an_ndjson_line_becomes_a_row() {
     let rows = list_rows(Ndjson, format!("{{}}\n{invalid_line}\n{{}}").as_bytes());
     assert_eq!(rows, [(1, Ok("{}".into())), (2, Err(invalid_line.into())), (3, Ok("{}".into()))]);
 }
+
+#[test]
+fn three_decimals_in_a_string_column_show_a_decimal_comma() {
+    assert_refused("id,weight,price:number\nA,\"1250,500\",1.250\n", "1.250", 2);
+}
+
+#[test]
+fn a_multi_line_description_beside_a_padded_amount_is_accepted() {
+    for payload in [
+        "id,price,text\nA, $12.50 ,\"Brake pad\nFits 2018, 2019, 2020\"\n",
+        "id,text,price\nA,\"Golf 2018, 2019 \nPolo 2020, 2021\", $12.50 \n",
+    ] {
+        assert_eq!(ingest_payload(CSV, payload).unwrap().len(), 1);
+    }
+}

@@ -73,6 +73,7 @@ async fn measure_multi_searches(
             if response.status != 503 {
                 return Ok(response);
             }
+            assert_eq!(response.get_error_code(), "too_many_search_requests");
         }
         tenant.send_json(Method::POST, "/multi-search", &body).await
     });

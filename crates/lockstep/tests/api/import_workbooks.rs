@@ -365,3 +365,30 @@ async fn a_column_of_decimal_ids_keeps_its_format() -> Result<()> {
     assert_eq!(shop.list_values("new", "id").await?, json!(["13.0460", "03.0000"]));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_padded_mask_that_may_group_thousands_needs_a_type() -> Result<()> {
+    let shop = Shop::start().await?;
+    for format_code in [r"00\.000", r"000\,000"] {
+        let workbook = build_formatted_workbook(1, format_code, [12_990.0, 950.0])?;
+        let result = shop.import("a.xlsx", workbook.clone(), "--index new --replace").await;
+        assert!(format!("{:#}", result.unwrap_err()).contains("can be an amount or a code"));
+        shop.import("a.xlsx", workbook, "--index new --replace --map price=price:number").await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!([12_990, 950]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_integer_id_has_decimals_only_among_decimal_ids() -> Result<()> {
+    let shop = Shop::start().await?;
+    for (first_id, expected) in
+        [(13.046_f64, json!(["13.0460", "14.0000"])), (13.0, json!([13, 14]))]
+    {
+        let workbook = build_formatted_workbook(0, "0.0000", [first_id, 14.0])?;
+        let index = format!("parts{}", first_id.to_bits());
+        shop.import("a.xlsx", workbook, &format!("--index {index}")).await?;
+        assert_eq!(shop.list_values(&index, "id").await?, expected);
+    }
+    Ok(())
+}

@@ -236,12 +236,13 @@ impl CsvRules {
     }
 }
 
-/// Whether `cell` is `2,50`, `2,5 €` or the like. `2,5` and `2018,2019` are as likely lists.
+/// Whether `cell` is `2,50`, `1250,500` or `2,5 €`. `2,5` and `2018,2019` are as likely lists.
 fn is_comma_amount(cell: &[u8]) -> bool {
     let is_list_item = |item: &[u8]| item.len() >= 3 && item.iter().all(u8::is_ascii_digit);
     memchr::memrchr(b',', cell)
         .is_some_and(|offset| matches!(cell[offset + 1..], [b'0'..=b'9', _, ..]))
-        && !cell.trim_ascii().split(|&byte| byte == b',').all(is_list_item)
+        && (matches!(cell.trim_ascii(), [.., b',', _, _, _])
+            || !cell.trim_ascii().split(|&byte| byte == b',').all(is_list_item))
         && matches!(
             str::from_utf8(cell).ok().and_then(parse_spelling_by_digits),
             Some(NumberSpelling::Unambiguous { decimal_mark: Some(DecimalMark::Comma), .. })

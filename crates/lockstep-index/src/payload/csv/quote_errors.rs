@@ -3,7 +3,7 @@
 //! The records from one that may leave a cell open to the last that may close it are one invalid
 //! row. Every such span has a record that violates RFC 4180, so a valid file keeps its rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::header::CsvHeader;
 use super::quote_scan::{QuoteSyntax, classify_quotes, scan_quotes};
@@ -106,6 +106,8 @@ fn find_doubtful_spans(
     let (mut suspect_index, mut incomplete_index) = (None, None);
     // The first record whose cell reaches the end of the file, by RFC 4180 and by nested quotes.
     let (mut truncated_index, mut unclosed_index) = (None, None);
+    // Valid one-line rows whose doubtful quote directly precedes another cell, as in `"Size 10",5`.
+    let mut closed_indexes = BTreeSet::new();
     for (index, record) in records.iter().enumerate() {
         let syntax = classify_quotes(get_text(index), delimiter);
         let scan = scan_quotes(get_text(index), delimiter);
@@ -121,12 +123,23 @@ fn find_doubtful_spans(
             incomplete_index = Some(index);
         }
 
+        if is_complete
+            && !is_faulty
+            && scan.doubtful_column.is_some_and(|column| column < last_column)
+            && memchr::memchr2(b'\r', b'\n', get_text(index).trim_ascii()).is_none()
+            && memchr::memmem::find(get_text(index), &[b'"', delimiter, b' ']).is_none()
+        {
+            closed_indexes.insert(index);
+        }
+        let may_join = |start: usize| !(is_complete && closed_indexes.contains(&start));
+
         // An open cell may end at any quote. A doubtful one needs a fault that joining explains.
         doubtful_cells.retain(|&(start, _)| is_near(start, index));
         let explains_fault = |&&(start, column): &&(usize, usize)| {
             let completes_row =
                 |end: &usize| is_open || column + scan.last_column == last_column + end;
             is_faulty
+                && may_join(start)
                 && (has_unmatched_end || incomplete_index >= Some(start))
                 && (scan.has_isolated_quote || scan.end_columns.iter().any(completes_row))
         };
@@ -135,6 +148,7 @@ fn find_doubtful_spans(
         let start_index = open_index.filter(|_| may_close).or(doubtful_index);
         let start_index = start_index.or(suspect_index.filter(|&start: &usize| {
             has_unmatched_end
+                && may_join(start)
                 && (incomplete_index >= Some(start) || records[start].split_error.is_some())
         }));
         if let Some(start) = start_index {

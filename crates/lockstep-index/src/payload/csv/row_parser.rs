@@ -135,7 +135,15 @@ impl RowParser {
                 .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
                 .count()
         };
-        // Beside a padded cell such as ` $-   `, a space after a delimiter is no sign of prose.
+        // If padded amounts are both beside and inside a multi-line cell, a space after a delimiter
+        // is no sign of prose. A padded integer can be the end of a line of prose.
+        let encloses_amount = self.iterate_cell_bytes().any(|cell| {
+            cell.split(|byte| b"\r\n".contains(byte))
+                .flat_map(|line| line.split(|&byte| byte == self.delimiter).skip(1))
+                .any(|part| {
+                    is_padded_amount(part) && !part.trim_ascii().iter().all(u8::is_ascii_digit)
+                })
+        });
         let has_padded_cell = self.iterate_cell_bytes().any(|cell| {
             matches!(cell, [b' ', .., b' '])
                 && !cell.trim_ascii().is_empty()
@@ -145,7 +153,7 @@ impl RowParser {
             let parts = line.split(|&byte| byte == self.delimiter).skip(1);
             parts
                 .filter(|part| {
-                    has_padded_cell
+                    (has_padded_cell && encloses_amount)
                         || part.starts_with(b" ") == self.skips_space
                         || is_padded_amount(part)
                 })

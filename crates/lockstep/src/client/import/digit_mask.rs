@@ -154,7 +154,7 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
     let kind = kind.or((is_grouped && required_count == 0).then_some(FormatKind::Amount))?;
     // `0\.000` can group the thousands of an amount. Only the format decides, never the value.
     let may_be_amount = kind == FormatKind::Code
-        && required_count <= 4
+        && (required_count <= 4 || join_literals(&tokens[first..last]).len() == 1)
         && last_group_length == 3
         && matches!(tokens[first..=last], [.., Token::Literal('.' | ','), _, _, _])
         && parse_number_spelling(format!("{prefix}1.000{suffix}").trim()).is_some();

@@ -112,6 +112,7 @@ fn read_values(
 ) -> Result<SheetCells> {
     let mut cells = SheetCells::default();
     let (mut masked_cells, mut fraction_formats) = (Vec::new(), BTreeSet::new());
+    let mut padded_integers = Vec::new();
     let mut reader = workbook.worksheet_cells_reader(name)?;
     while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
         let ((row, column), value) = (cell.get_position(), Data::from(cell.get_value().clone()));
@@ -124,6 +125,15 @@ fn read_values(
                 let column_format = (column, format_code.clone());
                 masked_cells.push((row, column_format, text.clone(), FormatKind::Amount));
                 cells.padded_decimals.extend((text != digits).then_some(((row, column), text)));
+            } else if let Some(text) = pad_decimal(&format!("{digits}."), format_code)
+                && !text.ends_with('.')
+            {
+                padded_integers.push((
+                    row,
+                    (column, format_code.clone()),
+                    text,
+                    FormatKind::Amount,
+                ));
             }
             if let Some((text, kind)) = apply_digit_mask(&digits, format_code) {
                 masked_cells.push((row, (column, format_code.clone()), text, kind));
@@ -145,6 +155,9 @@ fn read_values(
             value => drop(cells.rows.entry(row).or_default().insert(column, value)),
         }
     }
+    // The id 14 under `0.0000` is `14.0000` only if its column has a fraction under that format.
+    padded_integers.retain(|(_, column_format, ..)| fraction_formats.contains(column_format));
+    masked_cells.extend(padded_integers);
     let header_row = cells.rows.keys().next().copied();
     for (row, column_format, text, kind) in masked_cells {
         let (column, has_fraction) = (column_format.0, fraction_formats.contains(&column_format));
