@@ -269,7 +269,9 @@ impl FaultInjector {
                 host.spawn_operation(|node| async move { node.transfer_leadership(None).await });
             }
         }
-        simulation.checker.lock().has_wall_clock_errors |= fault == Fault::ClockError;
+        if fault == Fault::ClockError {
+            simulation.checker.lock().record_clock_error(index);
+        }
         Some(())
     }
 

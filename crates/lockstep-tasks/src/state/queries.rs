@@ -23,6 +23,11 @@ impl TaskState {
         self.tasks.get_task(uid)
     }
 
+    /// The newest task of the history whose uid is at most `uid`.
+    pub fn get_task_at_or_before(&self, uid: TaskUid) -> Option<Task> {
+        self.tasks.get_task_at_or_before(uid)
+    }
+
     /// A batch exists as long as one of its tasks does.
     pub fn get_batch(&self, uid: BatchUid) -> Option<Batch> {
         self.tasks.get_batch(uid)

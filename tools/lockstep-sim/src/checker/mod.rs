@@ -44,6 +44,8 @@ pub struct Checker {
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
     pub fail_task_refusal: Option<String>,
+    /// The hosts with an injected clock error, which never ends.
+    clock_error_hosts: BTreeSet<usize>,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,
@@ -113,6 +115,19 @@ impl Checker {
         hosts.iter().for_each(storage::check_log_has_no_payload);
         self.counters.insert("tasks", self.get_task_count());
         self.counters.insert("leaders elected", self.leaders_by_term.len() as u64);
+    }
+
+    pub fn record_clock_error(&mut self, host_index: usize) {
+        self.has_wall_clock_errors = true;
+        self.clock_error_hosts.insert(host_index);
+    }
+
+    /// Whether a majority of a current voter set has wrong clocks, which is outside the fault model.
+    fn has_clock_errors_on_majority(&self) -> bool {
+        self.newest_view.voter_sets.iter().any(|voters| {
+            let hosts = voters.iter().filter_map(|id| self.hosts_by_node_id.get(id));
+            hosts.filter(|index| self.clock_error_hosts.contains(index)).count() * 2 > voters.len()
+        })
     }
 
     pub fn record_wipe(&mut self, host_index: usize) {

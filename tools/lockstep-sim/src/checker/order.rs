@@ -38,6 +38,8 @@ fn is_request_registered(state: &TaskState, request_id: RequestId) -> bool {
 
 /// `state` is the newest so far, and `new_tasks` are those that no earlier state had.
 pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_tasks: &[Task]) {
+    let has_clock_errors_on_majority = checker.has_clock_errors_on_majority();
+    let mut exemptions = Vec::new();
     let (history, writes) = (&mut checker.queue, &checker.writes);
     let new_ids = Vec::from_iter(
         new_tasks.iter().map(|task| parse_write_id(task.custom_metadata.as_deref())),
@@ -91,10 +93,21 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             );
             passed_count += usize::from(is_passed);
         }
-        if let Some(id) =
-            find_reverted_write(&|id| writes.precedes_all_attempts(write_id, id, get_clock_error))
-        {
-            panic!("R3: write {write_id} follows the conflicting write {id}, which arrived later");
+        let is_later = |id| writes.precedes_all_attempts(write_id, id, get_clock_error);
+        // A task that was canceled before this registration has no effect to revert.
+        let is_canceled = |id| {
+            let task =
+                writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
+            task.and_then(|task| task.canceled_by).is_some_and(|uid| uid < new_tasks[offset].uid)
+        };
+        if let Some(id) = find_reverted_write(&|id| is_later(id) && !is_canceled(id)) {
+            assert!(
+                has_clock_errors_on_majority,
+                "R3: write {write_id} follows the conflicting write {id}, which arrived later"
+            );
+            exemptions.push("inversions under clock errors on a majority");
+        } else if find_reverted_write(&is_later).is_some() {
+            exemptions.push("inversions with a canceled task");
         }
     }
     let dequeued = history.listed.extract_if(.., |id, _| !state.is_write_queued(*id));
@@ -110,6 +123,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             is_reservation: writes.is_reservation(write_id, write.payload_bytes),
         });
     }
+    exemptions.into_iter().for_each(|name| checker.count_event(name));
     closed.iter().for_each(|_| checker.count_event("queued writes closed"));
     (0..resubmitted_count).for_each(|_| checker.count_event("closed reservations resubmitted"));
     (0..passed_count).for_each(|_| checker.count_event("queued writes passed"));
@@ -211,15 +225,35 @@ mod tests {
         assert_eq!(checker.counters["closed reservations resubmitted"], 1);
     }
 
-    #[test]
-    #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_that_were_never_listed() {
+    /// Registers two writes in reverse order while `clock_error_count` of 3 voters have wrong clocks.
+    fn check_reordered_writes(clock_error_count: usize) {
         let (mut checker, mut state) = (create_checker(26), TaskState::default());
+        checker.hosts_by_node_id = BTreeMap::from([(0, 0), (1, 1), (2, 2)]);
+        let view = std::sync::Arc::get_mut(&mut checker.newest_view).unwrap();
+        view.voter_sets = [(0..3).collect()].into();
+        checker.clock_error_hosts.extend(0..clock_error_count);
         for (index, write_id) in [(1, 1), (2, 0)] {
             let position = LogPosition { term: 1, index };
             state.apply(position, build_registration(write_id, index.into()));
             checker.check_task_state(position, &state);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_that_were_never_listed() {
+        check_reordered_writes(0);
+    }
+
+    #[test]
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_under_clock_errors_on_a_minority() {
+        check_reordered_writes(1);
+    }
+
+    #[test]
+    fn accepts_reordered_writes_under_clock_errors_on_a_majority() {
+        check_reordered_writes(2);
     }
 
     #[test]

@@ -14,7 +14,7 @@ pub struct ExpectedTask {
     pub enqueued_at: TimestampMicros,
     pub body_hash: Option<Digest>,
     index_uid: Option<Box<str>>,
-    is_canceled: bool,
+    pub canceled_by: Option<TaskUid>,
     is_failed_by_operator: bool,
 }
 
@@ -31,7 +31,7 @@ impl ExpectedTask {
     }
 
     fn get_final_status(&self) -> TaskStatus {
-        if self.is_canceled {
+        if self.canceled_by.is_some() {
             TaskStatus::Canceled
         } else if self.is_failed_by_operator || self.index_uid.as_deref() == Some(INVALID_INDEX) {
             TaskStatus::Failed
@@ -123,12 +123,12 @@ impl Checker {
                     enqueued_at: task.enqueued_at,
                     body_hash: self.writes.record_registration(task),
                     index_uid: task.index_uid.clone(),
-                    is_canceled: false,
+                    canceled_by: None,
                     is_failed_by_operator: false,
                 });
             }
             if let Some(expected) = history.tasks.get_mut(task.uid as usize) {
-                expected.is_canceled = task.canceled_by.is_some();
+                expected.canceled_by = task.canceled_by;
             }
         }
         for uid in state.operator_failed_task_uids() {

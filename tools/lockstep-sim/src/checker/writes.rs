@@ -82,6 +82,10 @@ impl WriteHistory {
         self.writes[write_id].request.idempotency_key.is_some()
     }
 
+    pub(super) fn get_registered_uid(&self, write_id: usize) -> Option<TaskUid> {
+        self.writes[write_id].registered_uid
+    }
+
     pub(super) fn is_registered(&self, write_id: usize) -> bool {
         self.writes[write_id].registered_uid.is_some()
     }

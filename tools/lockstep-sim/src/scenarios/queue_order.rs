@@ -24,6 +24,28 @@ impl Simulation {
         self.wait_until(|simulation| simulation.find_leader() == Some(target));
     }
 
+    /// Deletes the task `deleted_uid`, truncates all tasks, and makes `new_leader` the leader. Then
+    /// submits a write that arrived at `arrived_at`.
+    fn run_write_after_task_deletion(
+        &mut self,
+        leader: usize,
+        [submitter, new_leader]: [usize; 2],
+        deleted_uid: u64,
+        arrived_at: Duration,
+    ) -> Result<u64, ErrorCode> {
+        let deletion_uid = self.get_node(leader).read_state(|state| state.next_task_uid());
+        self.wait_until(|simulation| simulation.is_finished(leader, deletion_uid - 1));
+        let uids = Some((deleted_uid..deleted_uid + 1).collect());
+        let filter = TaskFilter { uids, ..TaskFilter::default() };
+        self.send_operation(leader, TaskOperation::DeleteTasks(filter.into()));
+        self.wait_until(|simulation| simulation.is_finished(leader, deletion_uid));
+        self.wait_for_truncation();
+        self.change_leader(leader, new_leader);
+        let mut request = create_request();
+        request.client.request_age = self.now - arrived_at;
+        self.run_request(submitter, request, SMALL_BYTES)
+    }
+
     fn set_clock_drift(&mut self, index: usize, drift: f64) {
         self.checker.lock().has_wall_clock_errors = true;
         self.hosts[index].clock.set_error(drift, 0);
@@ -293,22 +315,27 @@ fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier write has reverted the later one")]
 fn delayed_write_reverts_no_later_write_whose_task_was_deleted() {
     run_scenario(|simulation, leader, followers| {
         simulation.run_for_millis(1000);
         let arrived_at = simulation.now;
         simulation.run_for_millis(300);
         assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        simulation.wait_until(|simulation| simulation.is_finished(leader, 1));
-        let filter = TaskFilter { uids: Some((1..2).collect()), ..TaskFilter::default() };
-        simulation.send_operation(leader, TaskOperation::DeleteTasks(filter.into()));
-        simulation.wait_until(|simulation| simulation.is_finished(leader, 2));
-        simulation.wait_for_truncation();
-        simulation.change_leader(leader, followers[1]);
-        let mut request = create_request();
-        request.client.request_age = simulation.now - arrived_at;
-        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        let hosts = [followers[0], followers[1]];
+        let result = simulation.run_write_after_task_deletion(leader, hosts, 1, arrived_at);
         assert!(result.is_err(), "the earlier write has reverted the later one");
+    });
+}
+
+#[test]
+fn deletion_of_an_earlier_task_refuses_no_delayed_write() {
+    run_scenario(|simulation, leader, followers| {
+        for uid in 1..=2 {
+            assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(uid));
+        }
+        simulation.run_for_millis(1000);
+        let (hosts, arrived_at) = ([followers[0], followers[1]], simulation.now);
+        simulation.run_for_millis(300);
+        assert_eq!(simulation.run_write_after_task_deletion(leader, hosts, 1, arrived_at), Ok(4));
     });
 }

@@ -301,10 +301,13 @@ fn may_be_later(other: Option<ArrivalTime>, arrival_time: ArrivalTime) -> bool {
 
 /// The uid, `enqueued_at` and `arrived_at` of each task below `end_uid` and after the time `since`
 /// that may change one of `index_uids`, newest first.
+///
+/// A range of tasks that are both truncated and deleted from the history may have changed any index.
+/// If it may end after `since`, its last uid is listed, with the earliest possible time after `since`.
 fn list_tasks_since(
     state: &TaskState,
     since: u64,
-    end_uid: TaskUid,
+    mut end_uid: TaskUid,
     index_uids: &[String],
 ) -> impl Iterator<Item = (TaskUid, u64, Option<u64>)> {
     let is_listed = |index_uid: &str| index_uids.iter().any(|other| other == index_uid);
@@ -321,9 +324,26 @@ fn list_tasks_since(
             )
         }),
     };
-    (0..end_uid)
-        .rev()
-        .map_while(read_task)
+    // An upper bound of `enqueued_at` for the truncated tasks below `end_uid`.
+    let mut max_enqueued_at = (state.retention().floor)
+        .map_or(0, |floor| state.get_enqueued_at_lower_bound(floor.task_uid));
+    let read_previous_task = move || {
+        let uid = end_uid.checked_sub(1)?;
+        if let Some(task @ ((_, enqueued_at, _), _)) = read_task(uid) {
+            (end_uid, max_enqueued_at) = (uid, max_enqueued_at.min(enqueued_at));
+            return Some(task);
+        }
+        // The tasks before a skipped uid precede a recovery, and thus every pending write.
+        let is_skipped = state.skipped_task_uids().iter().any(|uids| uids.contains(&uid));
+        if is_skipped || max_enqueued_at <= since {
+            return None;
+        }
+        let previous_task = state.get_task_at_or_before(uid);
+        end_uid = previous_task.as_ref().map_or(0, |task| task.uid + 1);
+        let min_enqueued_at = previous_task.map_or(0, |task| task.enqueued_at);
+        Some(((uid, min_enqueued_at.max(since + 1), None), true))
+    };
+    std::iter::from_fn(read_previous_task)
         .take_while(move |((_, enqueued_at, _), _)| *enqueued_at > since)
         .filter_map(|(task, is_match)| is_match.then_some(task))
 }
