@@ -19,12 +19,29 @@ write's own arrival if no later write may precede it, so a feed that other write
 **Cost.** `queuedMs` usually counts from the arrival. A write that was listed out of order can be refused after a
 leader change, although it conflicts with no later task.
 
-## Open
+## A deleted task hid a later write
 
-Eight of seeds 0 to 3,999 still fail that check. The causes are inferred from their logs, and no fix was tried.
+**How it showed.** Eight of seeds 0 to 3,999 still failed that check. Six of them still did so before this fix.
 
-| Seeds | Cause |
+**Cause.** A new leader's search for later tasks ended at one that was both truncated and deleted from the task history.
+
+**Fix.** The search continues below a range of such tasks. The range itself counts as a conflicting write to every
+index if it may have been enqueued after the write's arrival. The next remaining task and the retention floor bound
+that time. Only the leader's decision changes, and no format does.
+
+**Failed attempt.** The first version also refused a delayed task that changes no index.
+
+**Test.** `delayed_write_reverts_no_later_write_whose_task_was_deleted`,
+`deletion_of_an_earlier_task_refuses_no_delayed_write`, and seeds 1587, 2371, 3178 and 3296.
+
+**Cost.** A write that is delayed across a deletion of the newest tasks, their truncation and a leader change gets
+503, even if those tasks did not conflict with it.
+
+## Inversions that the check accepts
+
+The simulator counts both kinds, and every other check still applies.
+
+| Seed | Cause |
 | --- | --- |
-| 2155, 3059, 3178, 3296 | A new leader's search for later tasks ends at one that is both truncated and deleted from the task history. The expected failure is `delayed_write_reverts_no_later_write_whose_task_was_deleted` |
-| 2218, 2371, 2941 | A majority of the voters has had clock errors, which is outside the fault model |
-| 1587 | The later task had been canceled, so the product sees no conflict, and nothing is reverted |
+| 2155 | The later task was canceled before the earlier write was registered, so nothing is reverted |
+| 3059 | A majority of the voters (3 of 4) has wrong clocks at the registration, which is outside the fault model |

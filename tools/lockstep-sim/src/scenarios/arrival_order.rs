@@ -40,7 +40,14 @@ impl Simulation {
     }
 
     pub(super) fn send_operation(&self, index: usize, operation: TaskOperation) -> Response {
-        let mut request = TaskRequest::new(operation);
+        self.send_request_without_body(index, TaskRequest::new(operation))
+    }
+
+    pub(super) fn send_request_without_body(
+        &self,
+        index: usize,
+        mut request: TaskRequest,
+    ) -> Response {
         let write = Write::new(request.clone(), None);
         request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
         let response = Response::default();

@@ -324,6 +324,11 @@ fn delayed_write_reverts_no_later_write_whose_task_was_deleted() {
         let hosts = [followers[0], followers[1]];
         let result = simulation.run_write_after_task_deletion(leader, hosts, 1, arrived_at);
         assert!(result.is_err(), "the earlier write has reverted the later one");
+        // An equally delayed task that changes no index conflicts with no deleted task.
+        let mut request = TaskRequest::new(TaskOperation::DeleteTasks(Box::default()));
+        request.client.request_age = simulation.now - arrived_at;
+        let response = simulation.send_request_without_body(followers[0], request);
+        assert_eq!(simulation.wait_for_uid(&response), Ok(3));
     });
 }
 

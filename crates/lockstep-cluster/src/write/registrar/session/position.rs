@@ -341,7 +341,7 @@ fn list_tasks_since(
         let previous_task = state.get_task_at_or_before(uid);
         end_uid = previous_task.as_ref().map_or(0, |task| task.uid + 1);
         let min_enqueued_at = previous_task.map_or(0, |task| task.enqueued_at);
-        Some(((uid, min_enqueued_at.max(since + 1), None), true))
+        Some(((uid, min_enqueued_at.max(since + 1), None), !index_uids.is_empty()))
     };
     std::iter::from_fn(read_previous_task)
         .take_while(move |((_, enqueued_at, _), _)| *enqueued_at > since)
