@@ -323,7 +323,7 @@ impl WriteRules<'_> {
                     (true, false)
                 }
                 (Action::Replace(document), Some(editor)) => {
-                    self.merge_replacement(editor, document, version)
+                    self.merge_replacement(editor, document, version, |_| true)
                 }
                 (Action::Update(update), Some(editor)) => {
                     self.merge_update(editor, update, version, |_| {})?
@@ -357,16 +357,19 @@ impl WriteRules<'_> {
         Ok(())
     }
 
-    /// Returns whether some field was applied, and whether some content was not.
+    /// Returns whether some field was applied, and whether some content was not. `is_version_2`
+    /// selects the keys of the newer fields that follow [`Shadowing::Version2`].
     pub fn merge_replacement<'a>(
         &self,
         editor: &mut DocumentEditor<'a>,
         document: &'a str,
         version: WriteVersion,
+        is_version_2: impl Fn(&str) -> bool,
     ) -> (bool, bool) {
         let mut is_outdated = false;
-        let shadowing = if self.keeps_history() { self.shadowing } else { Shadowing::Version2 };
-        editor.replace_fields(document, version, shadowing, |key| {
+        let get_shadowing =
+            |key: &str| if is_version_2(key) { Shadowing::Version2 } else { self.shadowing };
+        editor.replace_fields(document, version, get_shadowing, |key| {
             is_outdated |= self.is_content(key)
         });
         (editor.iterate_versions().any(|stored| stored == version), is_outdated)

@@ -193,7 +193,7 @@ fn find_dotted_keys(
 }
 
 /// Whether the JSON `value`, or one of its elements, has the escaped dotted `path`.
-fn has_nested_path(value: &str, path: &str) -> bool {
+pub(super) fn has_nested_path(value: &str, path: &str) -> bool {
     match value.as_bytes().first() {
         Some(b'[') => iterate_members(value).any(|element| has_nested_path(element, path)),
         Some(b'{') => iterate_fields(value).any(|RawField { key, value }| {
@@ -307,6 +307,11 @@ impl<'a> DocumentEditor<'a> {
         self.fields.iter_mut().filter_map(extract_field).collect()
     }
 
+    pub fn has_array(&self, key: &str) -> bool {
+        let node = self.fields.get(key).map(|field| &field.node);
+        matches!(node, Some(Node::Json(json)) if json.starts_with('['))
+    }
+
     pub fn has_object(&self, key: &str) -> bool {
         self.fields.get(key).is_some_and(Field::is_object)
     }
@@ -340,7 +345,7 @@ impl<'a> DocumentEditor<'a> {
         &mut self,
         document: &'a str,
         version: WriteVersion,
-        shadowing: Shadowing,
+        get_shadowing: impl Fn(&str) -> Shadowing,
         mut on_kept: impl FnMut(&str),
     ) {
         self.remove_fields(version);
@@ -348,6 +353,7 @@ impl<'a> DocumentEditor<'a> {
         self.has_nested_changes = newer.has_nested_changes;
         for (key, field) in newer.fields {
             on_kept(key);
+            let shadowing = get_shadowing(key);
             let is_merged = matches!(field.node, Node::Json(value)
                 if self.set_field(RawField { key, value }, field.version, shadowing, |_| {}).is_ok());
             if !is_merged {

@@ -13,7 +13,7 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use self::ties::TieOrder;
 use super::decision::{Action, Write, WriteResult, WriteRules, has_overlapping_keys};
-use super::editor::{DocumentEditor, FieldChange};
+use super::editor::{DocumentEditor, FieldChange, has_nested_path};
 use super::filter_floors::{FilterGroup, PendingState};
 use super::past_state::{
     DottedWriteMap, PastState, Timeline, has_recorded_values, hash_path_value, overlaps_path,
@@ -226,7 +226,9 @@ impl<'a> VersionedDocument<'a> {
                 })?
             }
             Action::Replace(row) => {
-                let outcome = self.rules.merge_replacement(&mut self.editor, row, version);
+                let outcome = self.rules.merge_replacement(&mut self.editor, row, version, |key| {
+                    self.dotted_writes.get(key).is_some_and(|object| object.has_version_2_base)
+                });
                 self.raise_floor(row, version, None);
                 outcome
             }
@@ -332,12 +334,22 @@ impl<'a> VersionedDocument<'a> {
         let is_changed =
             |key: &str| names.as_ref().is_none_or(|names| names.contains(get_top_level_name(key)));
         // A dotted key beside its object stays there, unless the update sets one of its parents.
+        // One beside an array also outlasts a new array that lacks its path.
         let mut kept_keys = foldhash::HashSet::default();
         if let Action::Update(row) = action {
-            let row_keys = foldhash::HashSet::from_iter(iterate_fields(row).map(|field| field.key));
+            let values =
+                foldhash::HashMap::from_iter(iterate_fields(row).map(|it| (it.key, it.value)));
             kept_keys.extend(self.editor.iterate_keys().map(|(key, _)| key).filter(|key| {
-                self.editor.has_object(get_top_level_name(key))
-                    && !iterate_parent_paths(key).any(|parent| row_keys.contains(parent))
+                let name = get_top_level_name(key);
+                let mut parents = iterate_parent_paths(key)
+                    .filter_map(|parent| Some((values.get(parent)?, &key[parent.len() + 1..])));
+                if self.editor.has_array(name) {
+                    parents.all(|(value, path)| {
+                        value.starts_with('[') && !has_nested_path(value, path)
+                    })
+                } else {
+                    self.editor.has_object(name) && parents.next().is_none()
+                }
             }));
         }
         // A deletion adds no object that could absorb a dotted key, so the key keeps its position.
@@ -552,6 +564,7 @@ fn record_change<'a>(
                 base: stored.version,
                 dropped: WriteVersion::LOWEST,
                 writes: Default::default(),
+                has_version_2_base: false,
             });
             object.writes.retain(|other, _| strip_parent_path(other, field.key).is_none());
             object.writes.insert(field.key, (version, field.value));

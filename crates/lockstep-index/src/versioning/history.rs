@@ -29,6 +29,10 @@ pub(crate) struct DottedWrites<Text: Ord> {
     pub dropped: WriteVersion,
     /// The version and the JSON value, by escaped dotted key.
     pub writes: BTreeMap<Text, (WriteVersion, Text)>,
+    /// Whether cluster version 2 wrote `base`. That write may have been one of a dotted key, and it
+    /// removed only the dotted keys whose paths it had in an object. The field can be an array.
+    #[serde(default)]
+    pub has_version_2_base: bool,
 }
 
 impl<Text: Ord> DottedWrites<Text> {
@@ -38,7 +42,12 @@ impl<Text: Ord> DottedWrites<Text> {
     ) -> DottedWrites<Output> {
         let writes = self.writes.iter();
         let writes = writes.map(|(key, (version, value))| (map(key), (*version, map(value))));
-        DottedWrites { base: self.base, dropped: self.dropped, writes: writes.collect() }
+        DottedWrites {
+            base: self.base,
+            dropped: self.dropped,
+            writes: writes.collect(),
+            has_version_2_base: self.has_version_2_base,
+        }
     }
 }
 
@@ -107,6 +116,16 @@ pub(crate) struct History {
 }
 
 impl History {
+    /// Records that cluster version 2 last changed the object or array `key` at `version`.
+    pub fn record_version_2_base(&mut self, key: &str, version: WriteVersion) {
+        self.dotted_writes.entry(key.to_owned()).or_insert(DottedWrites {
+            base: version,
+            dropped: WriteVersion::LOWEST,
+            writes: BTreeMap::new(),
+            has_version_2_base: true,
+        });
+    }
+
     pub fn record_tie(&mut self, version: WriteVersion, arrival: u64) {
         let range = ArrivalRange::from_number(arrival);
         match self.ties.binary_search_by_key(&version, |(version, _)| *version) {

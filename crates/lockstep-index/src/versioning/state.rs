@@ -528,6 +528,12 @@ impl VersionRules<'_> {
         let mut history = std::mem::take(&mut stamp.history);
         let fields = iterate_fields(document).zip(stamp.iterate_versions());
         for (field, version) in fields.filter(|(_, version)| *version > stamp.floor) {
+            if column_generation.is_none()
+                && field.value.starts_with(['{', '['])
+                && !field.key.contains('.')
+            {
+                history.record_version_2_base(field.key, version);
+            }
             let key = unescape_string(field.key);
             let name = get_top_level_name(&key);
             let value = match (column_generation, PastValue::from_json(field.value)) {

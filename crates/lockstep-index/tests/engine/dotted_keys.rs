@@ -263,3 +263,80 @@ fn a_late_array_below_null_removes_an_older_dotted_key() {
     let expected = create_row(1, r#""p":null"#);
     assert_eq!(apply_versioned_writes(&writes), expected, "the dotted key remains");
 }
+
+/// Applies `old_writes` in cluster version 2, and then `new_writes` in the current one.
+fn create_upgraded_engine(
+    old_writes: &[(usize, &str)],
+    new_writes: &[(usize, &str)],
+) -> TestEngine {
+    let mut engine = TestEngine::new();
+    engine.engine_version = 2;
+    let settings = json!({ "versionAttribute": "v", "filterableAttributes": ["q.supplier"] });
+    engine.apply_task(Task::update_settings(settings));
+    for (engine_version, writes) in [(2, old_writes), (ENGINE_VERSION, new_writes)] {
+        engine.engine_version = engine_version;
+        for &(version, write) in writes {
+            assert_eq!(engine.apply_task(create_task(1, write).with_version(version)).error, None);
+        }
+    }
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
+    engine
+}
+
+#[test]
+fn a_late_replacement_keeps_its_dotted_key_beside_a_parent_of_version_2() {
+    let replacement = (1, OBJECT_WITH_DOTTED_KEY);
+    let dotted = r#""p.net":5"#;
+    for (old_write, new_write, expected) in [
+        (dotted, replacement, r#""p":{"net":5},"p.sale":2"#),
+        (dotted, (2, r#"POST"z":1"#), r#""p":{"net":5},"p.sale":2"#),
+        (dotted, (7, r#""p.net":7"#), r#""p":{"net":7},"p.sale":2"#),
+        (dotted, (7, r#""p":{"net":7}"#), r#""p":{"net":7}"#),
+        (r#""p":{"sale":5}"#, replacement, r#""p":{"sale":5}"#),
+        (r#""p":[{"sale":5}]"#, replacement, r#""p":[{"sale":5}],"p.sale":2"#),
+    ] {
+        let new_writes = [new_write, (3, OBJECT_WITH_DOTTED_KEY)];
+        let engine = create_upgraded_engine(&[replacement, (5, old_write)], &new_writes);
+        assert_eq!(read_last_document(&engine), Some(create_row(1, expected)), "{new_write:?}");
+    }
+}
+
+#[test]
+fn a_late_update_keeps_a_newer_dotted_key_beside_an_array() {
+    let (first, newer) = ((7, r#"POST"p":[1],"p.count":1"#), (9, r#""p.count":2"#));
+    for [late, expected] in [
+        [r#""p.count":3,"z":3"#, r#""p":[1],"p.count":2,"z":3"#],
+        [r#""p":[3]"#, r#""p":[3],"p.count":2"#],
+        [r#""p":[3],"p.count":3"#, r#""p":[3],"p.count":2"#],
+        [r#""p":{}"#, r#""p":{"count":2}"#],
+    ] {
+        for writes in [[first, (8, late), newer], [first, newer, (8, late)]] {
+            assert_eq!(apply_versioned_writes(&writes), create_row(1, expected), "{writes:?}");
+        }
+    }
+}
+
+fn format_large_object() -> String {
+    format!(r#""q":{{"supplier":"north","text":"{}"}}"#, "x".repeat(300))
+}
+
+fn assert_late_feed_succeeds(engine: &TestEngine) {
+    let feed = create_task(2, r#"POST"q":{"supplier":"south"}"#);
+    let feed = feed.into_full_feed(Some("q.supplier = south"), 1_000_000).with_version(3);
+    assert_eq!(engine.apply_task(feed).error, None);
+}
+
+#[test]
+#[should_panic(expected = "version order cannot be determined")]
+fn a_late_feed_ignores_a_large_object_of_version_2_with_a_newer_dotted_key() {
+    let row = format!(r#"POST{},"stock":0"#, format_large_object());
+    let writes = [(1, &*row), (5, r#""q.price":2"#)];
+    assert_late_feed_succeeds(&create_upgraded_engine(&writes, &[]));
+}
+
+#[test]
+#[should_panic(expected = "version order cannot be determined")]
+fn a_late_feed_ignores_a_large_object_that_a_newer_write_repeats() {
+    let row = format_large_object();
+    assert_late_feed_succeeds(&create_upgraded_engine(&[], &[(1, &row), (5, &row)]));
+}
