@@ -25,3 +25,5 @@ Counting conditions while parsing was rejected on paper: it bounds only the firs
 
 **Cost.** By default about 4 MB of large reads execute at once, and the others wait
 ([bug-large-reads-block-other-keys.md](bug-large-reads-block-other-keys.md)).
+An independent model tester sent 60 searches with filters of 0.84 MB at once, at a load average of about 150. Ten got 503
+in both runs. Release 0.2.0 answered all in 0.9 s.
