@@ -151,7 +151,9 @@ impl Search<'_> {
         let has_words = phrase.iter().all(is_indexed)
             && tokens.windows(phrase.len()).any(|window| window == phrase);
         let key = strip_leading_zeros(&phrase.concat());
-        let codes = self.match_code(field, ("", tokens), (&key, "-"), true, false);
+        // Of a phrase's spelling, only the length counts.
+        let spelling = "-".repeat(phrase.concat().len().max(1));
+        let codes = self.match_code(field, ("", tokens), (&key, &spelling), true, false);
         codes
             .into_iter()
             .filter(|_| self.is_part_number(field))
