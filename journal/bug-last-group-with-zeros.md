@@ -14,3 +14,4 @@
 
 **Second round.** The phrase `"095"` still missed `760-095`, because phrases, negations and synonyms
 built their key without the zeros. They now pad it too. The same test covers the phrase.
+The ranking model lacked this rule for phrases, which one of the 104 histories of its largest run showed.

@@ -340,3 +340,22 @@ fn a_late_feed_ignores_a_large_object_that_a_newer_write_repeats() {
     let row = format_large_object();
     assert_late_feed_succeeds(&create_upgraded_engine(&[], &[(1, &row), (5, &row)]));
 }
+
+#[test]
+#[should_panic(expected = "an outdated replacement removed a dotted key")]
+fn an_outdated_replacement_keeps_a_dotted_key_below_a_newer_object_of_version_2() {
+    let replacement = (1, r#"POST"z":1"#);
+    let old_writes = [replacement, (5, r#""p.sale":5"#), (7, r#""p":{"net":7}"#)];
+    let expected = read_last_document(&create_upgraded_engine(&old_writes, &[]));
+    let actual = read_last_document(&create_upgraded_engine(&old_writes, &[replacement]));
+    assert_eq!(actual, expected, "an outdated replacement removed a dotted key");
+}
+
+#[test]
+#[should_panic(expected = "leads through the array")]
+fn an_outdated_replacement_succeeds_below_a_newer_array_of_version_2() {
+    let replacement = (1, r#"POST"p.sale":1"#);
+    let old_writes = [replacement, (5, r#""p.count":5"#), (7, r#""p":[{"net":7}]"#)];
+    let expected = read_last_document(&create_upgraded_engine(&old_writes, &[]));
+    assert_eq!(read_last_document(&create_upgraded_engine(&old_writes, &[replacement])), expected);
+}

@@ -197,3 +197,10 @@ fn a_quote_in_a_complete_row_does_not_reopen_a_cell_of_the_last_column() {
     let rows = list_rows(CSV, b"id,price,name\nA,5,\"Pad, size 10\"\nB,5,Nut\nC,5,Type A\"\n");
     assert!(rows.iter().any(|(line, row)| *line == 3 && row.is_ok()), "a valid row is rejected");
 }
+
+#[test]
+#[should_panic(expected = "two rows became one document")]
+fn a_stray_quote_joins_no_rows_around_a_padded_cell() {
+    let payload = "id,name,brand,price\nA,\"Hose, Ate , POA \nB,Pipe 3/4\", Ate , $12.50 \n";
+    assert!(ingest_payload(CSV, payload).is_err(), "two rows became one document");
+}

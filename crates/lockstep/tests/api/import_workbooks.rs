@@ -392,3 +392,15 @@ async fn an_integer_id_has_decimals_only_among_decimal_ids() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "one id cell became two documents")]
+async fn the_text_of_an_id_does_not_depend_on_other_rows() {
+    let shop = Shop::start().await.unwrap();
+    for first_id in [13.046, 15.0] {
+        let workbook = build_formatted_workbook(0, "0.0000", [first_id, 14.0]).unwrap();
+        shop.import("a.xlsx", workbook, "--index parts").await.unwrap();
+    }
+    let ids = shop.list_values("parts", "id").await.unwrap();
+    assert_eq!(ids.as_array().unwrap().len(), 3, "one id cell became two documents");
+}
