@@ -88,10 +88,9 @@ impl Server {
             }
         }
         // Closing the listener would reset the connections in its backlog.
-        while let Some(Ok((stream, _))) = listener.accept().now_or_never() {
+        for stream in drain_backlog(listener)? {
             spawn_connection(stream, wait_for_capacity(&api, &tasks).await);
         }
-        drop(listener);
         tasks.close();
         let _ = timeout(IDLE_CLOSE_DELAY, tasks.wait()).await;
         close_signal.cancel();
@@ -100,6 +99,17 @@ impl Server {
         }
         Ok(())
     }
+}
+
+/// Accepts the pending connections and closes `listener`. An asynchronous `accept` would miss those
+/// that the reactor has not yet reported.
+fn drain_backlog(listener: tokio::net::TcpListener) -> io::Result<Vec<TcpStream>> {
+    let listener = listener.into_std()?;
+    let pending = listener.incoming().take(LISTEN_BACKLOG as usize).map_while(Result::ok);
+    let register_stream = |stream: std::net::TcpStream| {
+        stream.set_nonblocking(true).and_then(|()| TcpStream::from_std(stream)).ok()
+    };
+    Ok(pending.filter_map(register_stream).collect())
 }
 
 /// Meanwhile further clients wait in the listen backlog, where they use no file descriptor.
@@ -112,5 +122,19 @@ async fn wait_for_capacity(api: &Api, tasks: &TaskTracker) -> Capacity {
             capacity => return capacity,
         }
         sleep(CAPACITY_CHECK_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn shutdown_accepts_a_connection_that_the_reactor_has_not_reported() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        assert!(listener.accept().now_or_never().is_none());
+        assert_eq!(drain_backlog(listener).unwrap().len(), 1);
     }
 }
