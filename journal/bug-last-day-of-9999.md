@@ -13,7 +13,17 @@ documents with timestamps of that day sorted in the wrong order.
 
 **Cost.** None. A node of 0.2.0 shows such an expiry as the end of that range.
 
-**Open.** In documents, such timestamps still compare with each other as text. Columns store the
-normalized form, so the same change there would make a filter miss the values that 0.2.0 has stored,
-which is worse. It needs a migration of the columns, which was not attempted. Test:
-`timestamp_of_the_last_day_of_9999_is_normalized`, expected to fail.
+**In documents.** Columns store the normalized form, so the same change alone would make a filter miss
+the values that 0.2.0 has stored. The bug was first left open for that reason. It can delete data:
+`until < "9999-12-31T23:59:59Z"` matched `9999-12-31T23:59:59.000Z`, because `.` precedes `z`.
+
+A condition with a timestamp of December 9999 now compares each stored timestamp of that month by its
+instant, whichever form the column has. Tasks of cluster version 2 keep the comparison of texts. From
+analyzer 3, columns store the normalized form, so sorting is right too.
+
+**Tests.** `last_timestamps`, and `the_last_timestamps_compare_as_text_only_in_cluster_version_2`.
+
+**Cost.** Such a condition parses each distinct value of that month.
+
+**Open.** An index of analyzer 2 still sorts them as text.
+`timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index` is expected to fail.

@@ -14,7 +14,7 @@ use crate::FilterFeatures;
 use crate::columns::layout::*;
 use crate::columns::{
     CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, is_quantity,
-    normalize_facet_text, normalize_timestamp,
+    normalize_facet_text, normalize_last_month_timestamp, normalize_timestamp,
 };
 
 /// The codes of a longer `IN` list are cached.
@@ -23,10 +23,12 @@ const MAX_UNCACHED_LITERAL_COUNT: usize = 16;
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Literal {
     /// Normalized, with a timestamp in UTC.
-    text: String,
+    pub text: String,
     number: Option<Number>,
-    is_timestamp: bool,
+    pub is_timestamp: bool,
     is_quoted: bool,
+    /// Whether it is a timestamp for the module `last_month`. False in tasks of cluster version 2.
+    pub is_in_last_month: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -86,6 +88,7 @@ impl Literal {
         let timestamp = normalize_timestamp(&text);
         Self {
             number,
+            is_in_last_month: normalize_last_month_timestamp(&text).is_some(),
             is_timestamp: timestamp.is_some(),
             text: timestamp.unwrap_or(text),
             is_quoted,
@@ -212,16 +215,13 @@ impl Condition {
                     &mut ranges,
                 );
                 for accented in accented_codes.filter(|codes| !codes.is_empty()) {
-                    let split = |it: Range<u32>| {
-                        [it.start..it.end.min(accented.start), it.start.max(accented.end)..it.end]
-                    };
-                    ranges =
-                        ranges.into_iter().flat_map(split).filter(|it| !it.is_empty()).collect();
+                    remove_codes(&mut ranges, accented);
                 }
                 ranges.extend(column.find_numeric_strings(compare).map(to_range));
             }
             Self::Contains(substrings) => return substrings.resolve_codes(column),
         }
+        self.correct_last_month_codes(column, &mut ranges);
         CodeSet::new(column, ranges)
     }
 }
@@ -364,12 +364,18 @@ fn collect_strings(
     ranges.extend(near_codes.filter(|&code| is_match(code)).map(to_range));
 }
 
-fn to_range(code: u32) -> Range<u32> {
+pub(super) fn remove_codes(ranges: &mut Vec<Range<u32>>, removed: Range<u32>) {
+    let split =
+        |it: Range<u32>| [it.start..it.end.min(removed.start), it.start.max(removed.end)..it.end];
+    *ranges = ranges.drain(..).flat_map(split).filter(|it| !it.is_empty()).collect();
+}
+
+pub(super) fn to_range(code: u32) -> Range<u32> {
     code..code + 1
 }
 
 /// Returns `Less` below the range, `Equal` inside it and `Greater` above it.
-fn compare_to_range<T: Ord>(value: T, lower: Bound<T>, upper: Bound<T>) -> Ordering {
+pub(super) fn compare_to_range<T: Ord>(value: T, lower: Bound<T>, upper: Bound<T>) -> Ordering {
     match (lower, upper) {
         (Included(bound), _) if value < bound => Ordering::Less,
         (Excluded(bound), _) if value <= bound => Ordering::Less,

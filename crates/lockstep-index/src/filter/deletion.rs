@@ -54,7 +54,7 @@ impl Filter {
                 Expression::Condition { condition: Condition::Contains(substrings), .. } => {
                     substrings.accent_rule = AccentRule::IgnoreLast
                 }
-                Expression::Condition { .. } => {}
+                Expression::Condition { condition, .. } => condition.disable_last_month_rules(),
                 Expression::Not(inner) | Expression::Elements { inner, .. } => pending.push(inner),
                 Expression::And(operands) | Expression::Or(operands) => {
                     pending.extend(operands.iter_mut().map(Arc::make_mut))
@@ -67,7 +67,8 @@ impl Filter {
     pub(crate) fn differs_in_version_2(&self) -> bool {
         let mut differs = false;
         let _ = self.0.visit_conditions(&mut |_, condition| {
-            differs |= matches!(condition, Condition::StartsWith(..) | Condition::Contains(_));
+            differs |= matches!(condition, Condition::StartsWith(..) | Condition::Contains(_))
+                || condition.has_last_month_literal();
             Ok(())
         });
         differs

@@ -7,6 +7,7 @@ mod budget;
 mod condition;
 mod deletion;
 mod evaluate;
+mod last_month;
 mod lexer;
 mod node;
 mod parser;

@@ -240,7 +240,7 @@ impl SegmentView {
                 &mut self.overlay,
                 &self.columns.reader,
                 builder.files,
-                &builder.schema.settings,
+                builder.schema,
                 patches,
             )
         };
@@ -261,13 +261,7 @@ impl SegmentView {
         schema: &Schema,
     ) {
         let new_patches = patches.list_patches_since(&self.patches);
-        extend_overlay(
-            &mut self.overlay,
-            &self.columns.reader,
-            files,
-            &schema.settings,
-            &new_patches,
-        );
+        extend_overlay(&mut self.overlay, &self.columns.reader, files, schema, &new_patches);
         ScalarOverlay::add_patches(&mut self.scalar_overlay, schema, &new_patches);
         self.patches = patches;
     }

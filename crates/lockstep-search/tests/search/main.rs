@@ -10,6 +10,7 @@ mod facet_cases;
 mod federation;
 mod formatting;
 mod harness;
+mod last_timestamps;
 mod nested_numbers;
 mod parameters;
 mod part_numbers;

@@ -26,6 +26,9 @@ const MAX_DIGIT_COUNT: usize = 19;
 pub(crate) const DATE_TIME_LENGTH: usize = 19;
 const TIMESTAMP_LENGTH: usize = 30;
 
+/// The range of `jiff::Timestamp` ends in this month, before the common upper bound 9999-12-31.
+pub(crate) const LAST_MONTH_PREFIX: &str = "9999-12-";
+
 /// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Number {
@@ -196,6 +199,19 @@ pub(crate) fn normalize_timestamp(text: &str) -> Option<String> {
         .filter(|normalized| normalized.len() == TIMESTAMP_LENGTH)
 }
 
+/// Like [`normalize_timestamp`], for a text that starts with [`LAST_MONTH_PREFIX`]. The days of the
+/// year 10000 become December 32 and later, which keeps the order.
+pub(crate) fn normalize_last_month_timestamp(text: &str) -> Option<String> {
+    let shifted = format!("9998-12-{}", text.strip_prefix(LAST_MONTH_PREFIX)?);
+    let shifted = normalize_timestamp(&shifted)?;
+    Some(match shifted.strip_prefix("9999-01-") {
+        Some(rest) => {
+            format!("{LAST_MONTH_PREFIX}{}{}", 31 + rest[..2].parse::<u8>().ok()?, &rest[2..])
+        }
+        None => format!("9999{}", &shifted[4..]),
+    })
+}
+
 /// Whether `text` matches `-?[0-9]+(\.[0-9]+)?`.
 fn is_decimal(text: &str) -> bool {
     let magnitude = text.strip_prefix('-').unwrap_or(text);
@@ -213,17 +229,4 @@ pub(crate) fn is_quantity(text: &str) -> bool {
                 > usize::from(separator == b'.')
     };
     !matches!(bytes, [b'0', b'0'..=b'9', ..]) && !is_grouped(b' ') && !is_grouped(b'.')
-}
-
-#[cfg(test)]
-mod tests {
-    use super::normalize_timestamp;
-
-    #[test]
-    #[should_panic(expected = "the timestamp must compare by its instant")]
-    fn timestamp_of_the_last_day_of_9999_is_normalized() {
-        let normalized = normalize_timestamp("9999-12-31t23:00:00+01:00");
-        let normalized = normalized.expect("the timestamp must compare by its instant");
-        assert_eq!(normalized, "9999-12-31t22:00:00.000000000z");
-    }
 }

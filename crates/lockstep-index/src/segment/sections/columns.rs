@@ -10,10 +10,10 @@ use lockstep_types::versions::{COLUMN_SECTION, Format};
 use super::{OpenSection, SectionFormat};
 use crate::columns::{ChunkWriter, ColumnOverlay, Columns, merge_columns};
 use crate::segment::{
-    DocumentSource, MergeSource, PatchList, ReadBuffers, SegmentBuilder, SegmentView,
+    DocumentSource, MergeSource, PatchList, ReadBuffers, Schema, SegmentBuilder, SegmentView,
 };
 use crate::storage::{FileStore, SectionWriter, write_spilled};
-use crate::{Blob, Settings, get_top_level_name};
+use crate::{Blob, get_top_level_name};
 
 /// A merge has up to six scratch arrays, each of which moves to a file above 64 MiB.
 const MAX_SCRATCH_HEAP_BYTES: u64 = 6 * (64 << 20);
@@ -43,7 +43,7 @@ impl SectionFormat for Columns {
             }
             Ok(())
         };
-        let context = (builder.files, &builder.schema.settings);
+        let context = (builder.files, builder.schema);
         let min_task_length = source.estimate_document_count(MIN_TASK_BYTES);
         let documents = (source.document_count(), std::convert::identity);
         ChunkWriter::write_section(writer, context, true, documents, min_task_length, add_documents)
@@ -83,7 +83,7 @@ pub(in crate::segment) fn extend_overlay(
     overlay: &mut Arc<ColumnOverlay>,
     base: &Columns,
     files: &FileStore,
-    settings: &Settings,
+    schema: &Schema,
     patches: &impl PatchList,
 ) {
     let add_patches = |chunks: &mut ChunkWriter, positions: Range<u32>| {
@@ -98,7 +98,8 @@ pub(in crate::segment) fn extend_overlay(
                     }
                     Some(_) => {}
                     None => {
-                        let list = settings.may_have_columns(name).then(|| vec![patch.ordinal]);
+                        let list =
+                            schema.settings.may_have_columns(name).then(|| vec![patch.ordinal]);
                         fields.insert(name.to_owned(), list);
                     }
                 }
@@ -113,7 +114,7 @@ pub(in crate::segment) fn extend_overlay(
     let documents =
         (patches.get_length() as u32, |position| patches.get_patch(position as usize).ordinal);
     let (section, chunks) = write_spilled(files, |sink| {
-        let context = (files, settings);
+        let context = (files, schema);
         ChunkWriter::write_section(sink, context, false, documents, min_task_length, add_patches)
     });
     for (name, list) in chunks.into_iter().flatten() {

@@ -13,7 +13,10 @@ use super::entries::EntrySource;
 use super::scope::{Part, Scope};
 use crate::columns::layout::*;
 use crate::columns::rows::RowTableBuilder;
-use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
+use crate::columns::{
+    ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
+    normalize_timestamp,
+};
 use crate::{FlatDocument, FlatField, FlatValue, Flattener, Settings, iterate_parent_paths};
 
 /// The approximate heap bytes of each part of a builder, including those of encoding it.
@@ -97,11 +100,17 @@ impl<'a> ColumnsBuilder<'a> {
     }
 
     /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
-    pub fn finish(self, has_row_table: bool) -> Vec<u8> {
+    pub fn finish(self, has_row_table: bool, analyzer_version: u32) -> Vec<u8> {
         let mut section = Vec::new();
         let mut output = Output::new(&mut section, None);
         let mut rows = RowTableBuilder::new(Some(self.context.settings).filter(|_| has_row_table));
-        let table = self.table.write(&mut output, self.document_count, None, Some(&mut rows));
+        let table = self.table.write(
+            &mut output,
+            self.document_count,
+            None,
+            Some(&mut rows),
+            analyzer_version,
+        );
         let layout = SectionLayout { table, rows: rows.write(&mut output) };
         output.finish(&layout).expect("a Vec accepts every write");
         section
@@ -109,7 +118,8 @@ impl<'a> ColumnsBuilder<'a> {
 
     #[cfg(test)]
     pub fn finish_in_memory(self) -> crate::columns::Columns {
-        crate::columns::Columns::open(self.finish(true).into()).unwrap()
+        let section = self.finish(true, lockstep_types::versions::ANALYZER.current);
+        crate::columns::Columns::open(section.into()).unwrap()
     }
 }
 
@@ -217,13 +227,18 @@ impl TableBuilder {
         document_count: u32,
         ordinal_map: Option<&[u32]>,
         mut rows: Option<&mut RowTableBuilder>,
+        analyzer_version: u32,
     ) -> TableLayout {
         let mut offsets = [Vec::new(), Vec::new()];
         for (path, index) in &self.column_indexes {
             let column = std::mem::take(&mut self.columns[*index]);
             let normalize = |original: &CompactString| {
                 let text = normalize_facet_text(original);
-                normalize_timestamp(&text).unwrap_or(text)
+                normalize_timestamp(&text)
+                    .or_else(|| {
+                        normalize_last_month_timestamp(&text).filter(|_| analyzer_version >= 3)
+                    })
+                    .unwrap_or(text)
             };
             let texts = Vec::from_iter(column.string_codes.keys().map(normalize));
             let strings = column.string_codes.iter().zip(&texts);
@@ -242,7 +257,13 @@ impl TableBuilder {
             let source = column.create_source(keys, ordinal_map);
             if let Some(mut encoded) = encode_column(output, &source, document_count, None) {
                 let code_count = FIRST_VALUE_CODE + encoded.layout.dictionary.value_count;
-                let elements = table.write(output, code_count, Some(&encoded.code_map), None);
+                let elements = table.write(
+                    output,
+                    code_count,
+                    Some(&encoded.code_map),
+                    None,
+                    analyzer_version,
+                );
                 encoded.layout.elements = Some(elements);
                 offsets[1].push(output.write_record(&path, encoded.start, &encoded.layout));
             }

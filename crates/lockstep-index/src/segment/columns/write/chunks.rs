@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use super::large_documents::LargeDocumentPermit;
 use super::merge::write_layer_in_parallel;
 use super::{ColumnsBuilder, MergeInput, OrdinalTranslation, write_merged_section};
+use crate::FlatDocument;
 use crate::columns::Columns;
 use crate::columns::layout::ColumnKind;
 use crate::parallel::{map_in_parallel, split_range};
+use crate::segment::Schema;
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
-use crate::{FlatDocument, Settings};
 
 /// The documents are divided into about this many tasks, within the bounds on a task's length.
 const TASK_COUNT: u32 = 16;
@@ -33,7 +34,7 @@ struct Chunk {
 /// Receives the documents of one task.
 pub(crate) struct ChunkWriter<'a> {
     files: &'a FileStore,
-    settings: &'a Settings,
+    schema: &'a Schema,
     heap_chunk_bytes: &'a AtomicUsize,
     builder: ColumnsBuilder<'a>,
     first_ordinal: u32,
@@ -54,8 +55,9 @@ impl ChunkWriter<'_> {
     }
 
     fn finish_chunk(&mut self) {
-        let builder = std::mem::replace(&mut self.builder, ColumnsBuilder::new(self.settings));
-        let section = builder.finish(false);
+        let builder =
+            std::mem::replace(&mut self.builder, ColumnsBuilder::new(&self.schema.settings));
+        let section = builder.finish(false, self.schema.analyzer_version);
         let heap_bytes = self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
         let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
             spill_bytes(self.files, section)
@@ -72,20 +74,20 @@ impl ChunkWriter<'_> {
     /// With `is_segment`, the section gets a row table. Otherwise it is an overlay layer's.
     pub fn write_section<T: Send>(
         sink: &mut dyn Write,
-        (files, settings): (&FileStore, &Settings),
+        (files, schema): (&FileStore, &Schema),
         is_segment: bool,
         (input_count, get_ordinal): (u32, impl Fn(u32) -> u32 + Sync),
         min_task_length: u32,
         add_documents: impl Fn(&mut ChunkWriter, std::ops::Range<u32>) -> io::Result<T> + Sync,
     ) -> io::Result<Vec<T>> {
-        let heap_chunk_bytes = &AtomicUsize::new(0);
+        let (settings, heap_chunk_bytes) = (&schema.settings, &AtomicUsize::new(0));
         let task_length =
             input_count.div_ceil(TASK_COUNT).max(min_task_length).min(MAX_TASK_LENGTH);
         let run_task = |positions: std::ops::Range<u32>| {
             let is_only_task = positions.len() == input_count as usize;
             let mut writer = ChunkWriter {
                 files,
-                settings,
+                schema,
                 heap_chunk_bytes,
                 builder: ColumnsBuilder::new(settings),
                 first_ordinal: if is_only_task { 0 } else { get_ordinal(positions.start) },
@@ -97,7 +99,7 @@ impl ChunkWriter<'_> {
                 return io::Result::Ok((
                     result,
                     Vec::new(),
-                    Some(writer.builder.finish(is_segment)),
+                    Some(writer.builder.finish(is_segment, schema.analyzer_version)),
                 ));
             }
             writer.finish_chunk();

@@ -1,0 +1,83 @@
+//! Timestamps on 9999-12-31, which many systems use for "no end".
+
+use lockstep_types::{ENGINE_VERSION, WriteMethod};
+use serde_json::{Value, json};
+
+use crate::client::INDEX_UID;
+use crate::harness::TestEngine;
+
+/// Each timestamp with the rank of its instant.
+const TIMESTAMPS: [(&str, u8); 12] = [
+    ("9999-12-31T23:59:59-05:00", 7),
+    ("9999-12-31T23:59:59Z", 5),
+    ("9999-12-31T23:59:59.000Z", 5),
+    ("9999-12-31 23:59:59+00:00", 5),
+    ("9999-12-31T23:59:59.999999999Z", 6),
+    ("9999-12-31T23:00:00+01:00", 3),
+    ("9999-12-31T22:30:00Z", 4),
+    ("9999-12-31T01:00:00+05:00", 2),
+    ("9999-12-30T20:00:00Z", 2),
+    ("9999-12-01T00:00:00+01:00", 1),
+    ("9999-11-30T23:00:00Z", 1),
+    ("2026-06-01T00:00:00Z", 0),
+];
+
+/// The odd ids get their values by an update, after an upgrade from `engine_version`.
+fn create_engine(engine_version: u32) -> TestEngine {
+    let settings = json!({"filterableAttributes": ["until"], "sortableAttributes": ["until"], "searchableAttributes": ["name"]});
+    let create_document = |id: usize| json!({"id": id, "until": TIMESTAMPS[id].0});
+    let documents = (0..TIMESTAMPS.len())
+        .map(|id| if id % 2 == 0 { create_document(id) } else { json!({"id": id, "until": 0}) });
+    let mut engine = TestEngine::with_engine_version(engine_version, settings, documents.collect());
+    engine.engine_version = ENGINE_VERSION;
+    let updates: Value = (1..TIMESTAMPS.len()).step_by(2).map(create_document).collect();
+    engine.write_documents(INDEX_UID, WriteMethod::Update, updates.to_string());
+    engine
+}
+
+fn assert_sorted_by_instant(engine: &TestEngine) {
+    let mut expected = Vec::from_iter(0..TIMESTAMPS.len() as u64);
+    expected.sort_by_key(|&id| TIMESTAMPS[id as usize].1);
+    let ids = engine.search_ids(json!({"sort": ["until:asc"]}));
+    assert_eq!(ids, expected, "the timestamps are not sorted by instant");
+}
+
+#[test]
+fn timestamps_of_the_year_9999_are_filtered_by_instant() {
+    for engine in [2, ENGINE_VERSION].map(create_engine) {
+        for (bound, bound_rank) in TIMESTAMPS {
+            for (operator, orderings) in
+                [("=", 0..=0), ("<", -1..=-1), ("<=", -1..=0), (">", 1..=1), (">=", 0..=1)]
+            {
+                let is_match = |&id: &u64| {
+                    orderings.contains(&(TIMESTAMPS[id as usize].1.cmp(&bound_rank) as i8))
+                };
+                let expected = Vec::from_iter((0..TIMESTAMPS.len() as u64).filter(is_match));
+                let filter = format!("until {operator} '{bound}'");
+                assert_eq!(engine.search_ids(json!({"filter": filter})), expected, "{filter}");
+            }
+        }
+        let date = json!([{"id": 12, "until": "9999-12-31"}]);
+        engine.write_documents(INDEX_UID, WriteMethod::Replace, date.to_string());
+        for (filter, expected) in [
+            ("until IN [9999-12-31, '9999-12-31T22:00:00Z']", &[5, 12][..]),
+            ("until 9999-12-31 TO '9999-12-31T22:30:00Z'", &[5, 6, 7, 12]),
+            ("until STARTS WITH '9999-12-31T23:59'", &[0, 1, 2, 4]),
+            ("until < 9999-12-31", &[8, 9, 10, 11]),
+        ] {
+            assert_eq!(engine.search_ids(json!({"filter": filter})), expected, "{filter}");
+        }
+    }
+}
+
+#[test]
+fn timestamps_of_the_year_9999_are_sorted_by_instant() {
+    assert_sorted_by_instant(&create_engine(ENGINE_VERSION));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the timestamps are not sorted by instant")]
+fn timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index() {
+    assert_sorted_by_instant(&create_engine(2));
+}
