@@ -94,18 +94,23 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             passed_count += usize::from(is_passed);
         }
         let is_later = |id| writes.precedes_all_attempts(write_id, id, get_clock_error);
-        // A task that was canceled before this registration has no effect to revert.
+        // A task that was canceled or failed before this registration has no effect to revert.
+        let get_task =
+            |id| writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
         let is_canceled = |id| {
-            let task =
-                writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
-            task.and_then(|task| task.canceled_by).is_some_and(|uid| uid < new_tasks[offset].uid)
+            let canceled_by = get_task(id).and_then(|task| task.canceled_by);
+            canceled_by.is_some_and(|uid| uid < new_tasks[offset].uid)
         };
-        if let Some(id) = find_reverted_write(&|id| is_later(id) && !is_canceled(id)) {
+        let is_failed = |id| get_task(id).is_some_and(|task| task.is_failed_by_operator);
+        let has_effect = |id| !is_canceled(id) && !is_failed(id);
+        if let Some(id) = find_reverted_write(&|id| is_later(id) && has_effect(id)) {
             assert!(
                 has_clock_errors_on_majority,
                 "R3: write {write_id} follows the conflicting write {id}, which arrived later"
             );
             exemptions.push("inversions under clock errors on a majority");
+        } else if find_reverted_write(&|id| is_later(id) && is_failed(id)).is_some() {
+            exemptions.push("inversions with a task that an operator failed");
         } else if find_reverted_write(&is_later).is_some() {
             exemptions.push("inversions with a canceled task");
         }

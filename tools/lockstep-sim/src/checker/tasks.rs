@@ -15,7 +15,7 @@ pub struct ExpectedTask {
     pub body_hash: Option<Digest>,
     index_uid: Option<Box<str>>,
     pub canceled_by: Option<TaskUid>,
-    is_failed_by_operator: bool,
+    pub is_failed_by_operator: bool,
 }
 
 impl ExpectedTask {

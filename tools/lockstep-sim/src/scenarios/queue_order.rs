@@ -10,6 +10,7 @@ use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{SMALL_BYTES, create_request};
 use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
+use crate::checker::Write;
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
 
@@ -342,5 +343,33 @@ fn deletion_of_an_earlier_task_refuses_no_delayed_write() {
         let (hosts, arrived_at) = ([followers[0], followers[1]], simulation.now);
         simulation.run_for_millis(300);
         assert_eq!(simulation.run_write_after_task_deletion(leader, hosts, 1, arrived_at), Ok(4));
+    });
+}
+
+#[test]
+fn delayed_write_follows_a_later_one_only_after_an_operator_has_failed_it() {
+    run_cluster(3, |simulation, leader, followers| {
+        (0..3).for_each(|index| simulation.get_process(index).engine.set_batches_stalled(true));
+        let [first, second, later] = [(); 3].map(|()| {
+            simulation.run_for_millis(100);
+            let operation = IndexOperation::DeleteAllDocuments { index_uid: VALID_INDEX.into() };
+            let request = TaskRequest::new(TaskOperation::Index(operation));
+            let mut checker = simulation.checker.lock();
+            let write_id = checker.writes.add_write(|_| Write::new(request.clone(), None));
+            checker.record_arrival(write_id);
+            (TaskRequest { custom_metadata: Some(write_id.to_string()), ..request }, simulation.now)
+        });
+        let run_write = |simulation: &mut Simulation,
+                         (mut request, arrived_at): (TaskRequest, _)| {
+            request.client.request_age = simulation.now - arrived_at;
+            let result = simulation.call_node(followers[0], |node| async move {
+                node.submit_task(request, None, || None).await
+            });
+            result.map(|task| task.uid).map_err(|error| error.code)
+        };
+        assert_eq!(run_write(simulation, later), Ok(1));
+        assert_eq!(run_write(simulation, first), Err(ErrorCode::NoQuorum));
+        simulation.call_node(leader, async |node| node.fail_task(1).await).unwrap();
+        assert_eq!(run_write(simulation, second), Ok(2));
     });
 }

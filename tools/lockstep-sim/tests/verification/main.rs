@@ -52,11 +52,3 @@ fn queued_writes_keep_their_order_under_clock_errors() {
         run_seed(seed).unwrap();
     }
 }
-
-#[test]
-#[should_panic(expected = "which arrived later")]
-fn writes_are_registered_in_arrival_order_under_random_faults() {
-    for seed in [5506, 8174, 8300] {
-        run_seed(seed).unwrap();
-    }
-}
