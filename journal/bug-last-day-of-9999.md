@@ -21,7 +21,7 @@ A condition with a timestamp of December 9999 now compares each stored timestamp
 instant, whichever form the column has. Tasks of cluster version 2 keep the comparison of texts. From
 analyzer 3, columns store the normalized form, so sorting is right too.
 
-**Tests.** `last_timestamps`, and `the_last_timestamps_compare_as_text_only_in_cluster_version_2`.
+**Tests.** `last_timestamps`, and `version_2_filters`.
 
 **Cost.** Such a condition parses each distinct value of that month.
 

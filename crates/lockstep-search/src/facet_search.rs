@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lockstep_index::analysis::normalize_text;
+use lockstep_index::columns::ColumnValue;
 use lockstep_index::filter::WorkScale;
 use lockstep_index::text::TypoAutomaton;
 use lockstep_index::{Settings, TypoTolerance, Version, is_path_within};
@@ -45,7 +46,9 @@ pub fn execute_facet_search(
     );
     let counter =
         FacetCounter::new(index, &result.matches, (search.filter.as_ref(), distinct), work);
-    let accept = |text: &str| !text.is_empty() && matcher.matches_value(text);
+    let accept = |value: ColumnValue| {
+        !value.normalized.is_empty() && matcher.matches_value(&value.get_written_text())
+    };
     let values = counter.count_facet(facets[0], Some(&accept))?.values;
     let hits: Vec<_> = values
         .iter()

@@ -138,12 +138,12 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         })
     }
 
-    /// Returns the first `limit` values in `order` whose normalized text is accepted, and the
+    /// Returns the first `limit` values in `order` that are accepted, and the
     /// numeric bounds of all values.
     pub fn count_facet(
         &self,
         request: FacetRequest<'_>,
-        accept: Option<&dyn Fn(&str) -> bool>,
+        accept: Option<&dyn Fn(ColumnValue) -> bool>,
     ) -> Result<Facet<'a>, ApiError> {
         let FacetRequest { path, order, limit, .. } = request;
         self.work.check_cancellation()?;
@@ -154,7 +154,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 ValueKey::String(_) => None,
             });
             let bounds = numbers.minmax().into_option();
-            counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value.normalized)));
+            counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value)));
             return Ok(Facet {
                 order,
                 values: select_values(counts.into_iter(), (order, limit), Some(self.work), |_| 0)?,

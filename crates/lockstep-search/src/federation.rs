@@ -95,8 +95,8 @@ fn execute_federation<'a>(
         (federation.distinct.is_some() && queries.len() > 1)
             || (distinct.is_some() && query_counts[&query.index_uid] > 1)
     };
-    let merges_all_hits =
-        federation.pagination.is_numbered() && queries.iter().any(can_share_groups);
+    let merges_all_hits = check_mixed_distinct(version, queries, federation, &facet_paths)?
+        || (federation.pagination.is_numbered() && queries.iter().any(can_share_groups));
     let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
     let count_hits =
         |index: &IndexView| hit_range.end.min(index.settings().pagination.max_total_hits);
@@ -196,6 +196,34 @@ fn execute_federation<'a>(
     Ok(vec![SearchSummary { total_hits, duration: start_time.elapsed() }; queries.len()])
 }
 
+/// Whether the queries of some index differ in their distinct attribute. That index has no common
+/// groups to count, so its facets are refused.
+fn check_mixed_distinct(
+    version: &Version,
+    queries: &[IndexQuery],
+    federation: &Federation,
+    facet_paths: &[(&str, Vec<FacetRequest<'_>>)],
+) -> Result<bool, ApiError> {
+    let paths = queries.iter().filter_map(|query| {
+        let index = version.get_index(&query.index_uid).ok()?;
+        Some((
+            &query.index_uid,
+            get_distinct_path(index, &query.request, federation.distinct.as_deref()),
+        ))
+    });
+    let mixed_uids: HashSet<_> = paths.unique().map(|(uid, _)| uid.as_str()).duplicates().collect();
+    match facet_paths.iter().find(|(uid, facets)| mixed_uids.contains(uid) && !facets.is_empty()) {
+        Some((uid, _)) => Err(ApiError::new(
+            ErrorCode::InvalidMultiSearchDistinct,
+            format!(
+                "Inside `.federation.facetsByIndex.{uid}`: Facets need the same `distinct` in all \
+                 queries of the index."
+            ),
+        )),
+        None => Ok(!mixed_uids.is_empty()),
+    }
+}
+
 /// Rejects queries whose hits have no common order: at each step, all queries must rank by
 /// relevance, or all must sort in one direction.
 fn check_sort_compatibility(results: &[RankedQuery<'_>]) -> Result<(), ApiError> {
@@ -260,16 +288,23 @@ fn merge_hits<'a>(
     let (mut seen_documents, mut seen_values, mut removed_count) =
         (HashSet::new(), HashMap::new(), 0);
     let (shares_groups, mut hit_counts) = (federation.distinct.is_some(), HashMap::new());
+    let mut kept_documents = HashSet::new();
     let keep_first_occurrence = |federated: FederatedHit<'a>| {
         let RankedQuery { query, index, distinct, .. } = &results[federated.query_position];
         let RankedHit { segment, ordinal, .. } = *federated.hit;
         let hit_count = hit_counts.entry(&query.index_uid).or_insert(0);
         let is_index_full = federation.pagination.is_numbered()
             && *hit_count >= index.settings().pagination.max_total_hits;
-        if is_index_full || !seen_documents.insert((&query.index_uid, segment, ordinal)) {
+        // A document that one query's group omits can still be a hit of a query with other groups.
+        let document = (&query.index_uid, segment, ordinal);
+        if is_index_full
+            || kept_documents.contains(&document)
+            || !seen_documents.insert((document, *distinct))
+        {
             return None;
         }
         let Some(path) = *distinct else {
+            kept_documents.insert(document);
             *hit_count += 1;
             return Some(Ok(federated));
         };
@@ -285,6 +320,7 @@ fn merge_hits<'a>(
             return None;
         }
         seen_values.extend(values.into_iter().map(|value| (value, &query.index_uid)));
+        kept_documents.insert(document);
         *hit_count += 1;
         Some(Ok(federated))
     };

@@ -129,6 +129,7 @@ fn parse_version_parameter(request: &Request) -> ApiResult<Option<String>> {
 
 fn check_deletion_filter(filter: &Value, access: &Access) -> ApiResult<()> {
     let filter = parse_deletion_filter(filter)?;
+    filter.check_negated_lists()?;
     access.get_excluded_attributes().check_filter(&filter, ErrorCode::InvalidDocumentFilter)
 }
 

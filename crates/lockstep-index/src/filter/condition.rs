@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use std::mem::take;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -13,8 +14,8 @@ use itertools::Itertools;
 use crate::FilterFeatures;
 use crate::columns::layout::*;
 use crate::columns::{
-    CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, is_quantity,
-    normalize_facet_text, normalize_last_month_timestamp, normalize_timestamp,
+    CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, has_only_digit_groups,
+    is_quantity, normalize_facet_text, normalize_last_month_timestamp, normalize_timestamp,
 };
 
 /// The codes of a longer `IN` list are cached.
@@ -29,6 +30,8 @@ pub(super) struct Literal {
     is_quoted: bool,
     /// Whether it is a timestamp for the module `last_month`. False in tasks of cluster version 2.
     pub is_in_last_month: bool,
+    /// Whether it equals no JSON number, like `"12E3"`. False in tasks of cluster version 2.
+    is_identifier: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -46,7 +49,7 @@ pub(super) enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum AccentRule {
     Exact,
-    /// The rule of tasks in cluster version 2: `Ku` is a prefix of `Kühler`.
+    /// The rule of tasks in cluster version 2: `Ku` is a prefix of `Kühler`, and `ΛΑΣ` none of `ΛΑΣΤΙΧΟ`.
     IgnoreLast,
 }
 
@@ -86,8 +89,12 @@ impl Literal {
         let text = normalize_facet_text(text);
         let number = Number::parse(&text).or_else(|| Number::from_text(&text));
         let timestamp = normalize_timestamp(&text);
+        let has_unsigned_exponent =
+            text.contains('e') && !text.contains("e+") && !text.contains("e-");
         Self {
             number,
+            is_identifier: number.is_some()
+                && (has_only_digit_groups(&text) || (is_quoted && has_unsigned_exponent)),
             is_in_last_month: normalize_last_month_timestamp(&text).is_some(),
             is_timestamp: timestamp.is_some(),
             text: timestamp.unwrap_or(text),
@@ -115,7 +122,10 @@ impl Literal {
                 && Number::from_text(&self.text).is_some();
             let codes = column.find_numbers(|number| number.cmp(&expected)).filter(|&code| {
                 let text = column.get_normalized(code);
-                text.is_empty() || text == self.text || (is_by_value && is_quantity(text))
+                match text.is_empty() {
+                    true => !self.is_identifier,
+                    false => text == self.text || (is_by_value && is_quantity(text)),
+                }
             });
             ranges.extend(codes.map(to_range));
         }
@@ -146,6 +156,29 @@ impl Condition {
                 texts.patterns.extend(others.patterns)
             }
             _ => unreachable!("only lists of one kind are merged"),
+        }
+    }
+
+    /// Makes the condition match what it does in a task of cluster version 2. Returns whether that
+    /// can differ from what it matched.
+    pub fn apply_version_2_rules(&mut self) -> bool {
+        let reset_literal =
+            |it: &mut Literal| take(&mut it.is_in_last_month) | take(&mut it.is_identifier);
+        match self {
+            Self::StartsWith(_, accent_rule) | Self::Contains(Substrings { accent_rule, .. }) => {
+                *accent_rule = AccentRule::IgnoreLast;
+                true
+            }
+            Self::In(literals) => {
+                literals.iter_mut().fold(false, |any, it| reset_literal(it) | any)
+            }
+            Self::Range(lower, upper) => {
+                [lower, upper].into_iter().fold(false, |any, bound| match bound {
+                    Included(literal) | Excluded(literal) => reset_literal(literal) | any,
+                    Unbounded => any,
+                })
+            }
+            Self::Exists | Self::IsNull | Self::IsEmpty => false,
         }
     }
 
@@ -196,34 +229,60 @@ impl Condition {
             }
             Self::Range(lower, upper) => collect_range_codes(column, lower, upper, &mut ranges),
             Self::StartsWith(prefix, accent_rule) => {
-                let is_exact = *accent_rule == AccentRule::Exact && !prefix.is_empty();
-                let accented_codes = ACCENTS.iter().filter(|_| is_exact).map(|accents| {
-                    let [start, end] =
-                        [accents.start, accents.end].map(|it| format!("{prefix}{it}"));
-                    column.find_strings(|text| {
-                        compare_to_range(text, Included(start.as_bytes()), Excluded(end.as_bytes()))
-                    })
-                });
-                let prefix = prefix.as_bytes();
-                let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
-                let is_match = |code| column.get_written_text(code).as_bytes().starts_with(prefix);
-                collect_strings(
-                    column,
-                    column.find_strings(compare),
-                    prefix.len(),
-                    is_match,
-                    &mut ranges,
-                );
-                for accented in accented_codes.filter(|codes| !codes.is_empty()) {
-                    remove_codes(&mut ranges, accented);
+                for prefix in list_spellings(prefix, *accent_rule) {
+                    let is_exact = *accent_rule == AccentRule::Exact && !prefix.is_empty();
+                    let accented_codes = ACCENTS.iter().filter(|_| is_exact).map(|accents| {
+                        let [start, end] =
+                            [accents.start, accents.end].map(|it| format!("{prefix}{it}"));
+                        column.find_strings(|text| {
+                            compare_to_range(
+                                text,
+                                Included(start.as_bytes()),
+                                Excluded(end.as_bytes()),
+                            )
+                        })
+                    });
+                    let prefix = prefix.as_bytes();
+                    let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
+                    let is_match =
+                        |code| column.get_written_text(code).as_bytes().starts_with(prefix);
+                    collect_strings(
+                        column,
+                        column.find_strings(compare),
+                        prefix.len(),
+                        is_match,
+                        &mut ranges,
+                    );
+                    for accented in accented_codes.filter(|codes| !codes.is_empty()) {
+                        remove_codes(&mut ranges, accented);
+                    }
+                    ranges.extend(column.find_numeric_strings(compare).map(to_range));
                 }
-                ranges.extend(column.find_numeric_strings(compare).map(to_range));
             }
             Self::Contains(substrings) => return substrings.resolve_codes(column),
         }
         self.correct_last_month_codes(column, &mut ranges);
         CodeSet::new(column, ranges)
     }
+}
+
+/// Lowercasing makes `Σ` a final `ς` only at the end of a word. At either end of `pattern`, that
+/// depends on the text around a match, so this lists both forms there.
+fn list_spellings(pattern: &str, accent_rule: AccentRule) -> Vec<String> {
+    let mut spellings = vec![pattern.to_owned()];
+    let mut letters = pattern.char_indices().filter(|(_, it)| it.is_alphabetic());
+    for (offset, letter) in letters.next().into_iter().chain(letters.next_back()) {
+        let other = match (letter, accent_rule) {
+            ('σ', AccentRule::Exact) => "ς",
+            ('ς', AccentRule::Exact) => "σ",
+            _ => continue,
+        };
+        for mut spelling in spellings.clone() {
+            spelling.replace_range(offset..offset + other.len(), other);
+            spellings.push(spelling);
+        }
+    }
+    spellings
 }
 
 impl Automaton {
@@ -262,7 +321,11 @@ impl Automaton {
 
 impl Substrings {
     fn resolve_codes(&self, column: &Column) -> CodeSet {
-        let automaton = self.automaton.get_or_init(|| Automaton::new(&self.patterns));
+        let automaton = self.automaton.get_or_init(|| {
+            let spellings =
+                self.patterns.iter().flat_map(|it| list_spellings(it, self.accent_rule));
+            Automaton::new(&Vec::from_iter(spellings))
+        });
         let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
         let others = column.search_texts(|texts| automaton.find_end(texts));
         let others = others.filter(|code| !timestamps.contains(code)).filter(|&code| {

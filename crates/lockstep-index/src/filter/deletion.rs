@@ -6,7 +6,7 @@ use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
 
-use super::condition::{AccentRule, Condition};
+use super::condition::Condition;
 use super::{Expression, Filter, WorkScale};
 use crate::IndexView;
 use crate::columns::FieldView;
@@ -48,13 +48,7 @@ impl Filter {
         let mut pending = vec![Arc::make_mut(&mut self.0)];
         while let Some(expression) = pending.pop() {
             match expression {
-                Expression::Condition { condition: Condition::StartsWith(_, rule), .. } => {
-                    *rule = AccentRule::IgnoreLast
-                }
-                Expression::Condition { condition: Condition::Contains(substrings), .. } => {
-                    substrings.accent_rule = AccentRule::IgnoreLast
-                }
-                Expression::Condition { condition, .. } => condition.disable_last_month_rules(),
+                Expression::Condition { condition, .. } => _ = condition.apply_version_2_rules(),
                 Expression::Not(inner) | Expression::Elements { inner, .. } => pending.push(inner),
                 Expression::And(operands) | Expression::Or(operands) => {
                     pending.extend(operands.iter_mut().map(Arc::make_mut))
@@ -67,11 +61,36 @@ impl Filter {
     pub(crate) fn differs_in_version_2(&self) -> bool {
         let mut differs = false;
         let _ = self.0.visit_conditions(&mut |_, condition| {
-            differs |= matches!(condition, Condition::StartsWith(..) | Condition::Contains(_))
-                || condition.has_last_month_literal();
+            differs |= condition.clone().apply_version_2_rules();
             Ok(())
         });
         differs
+    }
+
+    /// Refuses a deletion with `NOT IN []`, which spares no document. It is checked before a task
+    /// is registered, so logged tasks keep their outcome.
+    pub fn check_negated_lists(&self) -> Result<(), ApiError> {
+        let mut pending = vec![(&*self.0, false)];
+        while let Some((expression, is_negated)) = pending.pop() {
+            match expression {
+                Expression::Condition { path, condition: Condition::In(list) }
+                    if is_negated && list.is_empty() =>
+                {
+                    let message = format!(
+                        "The filter of a deletion must not negate an empty list: `{path} NOT IN []` \
+                         matches every document. Omit the condition if that is intended."
+                    );
+                    return Err(ApiError::new(ERROR_CODE, message));
+                }
+                Expression::Condition { .. } => {}
+                Expression::Not(inner) => pending.push((inner, !is_negated)),
+                Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
+                Expression::And(operands) | Expression::Or(operands) => {
+                    pending.extend(operands.iter().map(|operand| (&**operand, is_negated)))
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -11,28 +11,13 @@ use super::condition::{Condition, Literal, compare_to_range, remove_codes, to_ra
 use crate::columns::{Column, LAST_MONTH_PREFIX, normalize_last_month_timestamp};
 
 impl Condition {
-    pub fn has_last_month_literal(&self) -> bool {
+    fn has_last_month_literal(&self) -> bool {
         match self {
             Self::In(literals) => literals.iter().any(|literal| literal.is_in_last_month),
             Self::Range(lower, upper) => [lower, upper]
                 .iter()
                 .any(|bound| matches!(bound, Included(it) | Excluded(it) if it.is_in_last_month)),
             _ => false,
-        }
-    }
-
-    /// Makes the condition compare with the stored texts, as in cluster version 2.
-    pub fn disable_last_month_rules(&mut self) {
-        match self {
-            Self::In(literals) => literals.iter_mut().for_each(|it| it.is_in_last_month = false),
-            Self::Range(lower, upper) => {
-                for bound in [lower, upper] {
-                    if let Included(literal) | Excluded(literal) = bound {
-                        literal.is_in_last_month = false;
-                    }
-                }
-            }
-            _ => {}
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::analysis::{SynonymMap, Tokenizer, find_fallback_title};
 use crate::scalars::ScalarRules;
 use crate::storage::Section;
-use crate::{RankingRule, SETTING_NAMES, Settings, is_path_within};
+use crate::{RankingRule, SETTING_NAMES, Settings, is_path_within, iterate_parent_paths};
 
 pub(crate) struct Schema {
     pub settings: Settings,
@@ -88,6 +88,7 @@ impl Schema {
             (
                 attributes.map(BTreeSet::from_iter),
                 find_fallback_title(settings),
+                list_ranked_attributes(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 crate::analysis::TokenizerOptions::from(settings),
@@ -109,4 +110,15 @@ impl Schema {
         });
         left == right
     }
+}
+
+/// Returns the searchable attributes that no earlier one contains. Only their names can make a title.
+fn list_ranked_attributes(settings: &Settings) -> BTreeSet<&str> {
+    let mut ranked = BTreeSet::new();
+    for attribute in &settings.searchable_attributes {
+        if !iterate_parent_paths(attribute).chain(["*"]).any(|path| ranked.contains(path)) {
+            ranked.insert(attribute.as_str());
+        }
+    }
+    ranked
 }

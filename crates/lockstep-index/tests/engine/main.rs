@@ -19,7 +19,7 @@ mod replay_model;
 mod settings;
 mod substring_filters;
 mod supplier_files;
-mod timestamp_filters;
+mod version_2_filters;
 mod version_order;
 mod versions;
 mod write_log;

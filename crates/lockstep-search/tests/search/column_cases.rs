@@ -356,3 +356,47 @@ fn a_prefix_or_substring_ends_after_a_whole_syllable() {
         }
     }
 }
+
+#[test]
+fn a_quoted_identifier_equals_no_json_number() {
+    let engine = index_values(json!(["12E3", "1 457 429 192", 12000, 1457429192, "1.457.429.192"]));
+    assert_filters(
+        &engine,
+        &[
+            ("value = '12E3'", &[0]),
+            ("value IN ['1 457 429 192']", &[1]),
+            ("value = '1.457.429.192'", &[4]),
+            ("value = 1.457.429.192", &[4]),
+            ("value = '1.2E+04'", &[2]),
+            ("value = '12000'", &[2]),
+            ("value = 1.2e4", &[2]),
+        ],
+    );
+}
+
+#[test]
+fn a_sigma_at_the_end_of_a_pattern_matches_in_any_position_of_a_word() {
+    let engine = index_values(json!(["ΛΑΣΤΙΧΟ", "ΙΜΑΝΤΑΣ V", "ΛΑΔΙ"]));
+    assert_filters(
+        &engine,
+        &[
+            ("value STARTS WITH 'ΛΑΣ'", &[0]),
+            ("value STARTS WITH 'ΙΜΑΝΤΑΣ'", &[1]),
+            ("value CONTAINS 'ΑΣ'", &[0, 1]),
+            ("value CONTAINS 'Σ'", &[0, 1]),
+            ("value CONTAINS 'Σ V'", &[1]),
+        ],
+    );
+}
+
+#[test]
+fn a_facet_search_matches_a_timestamp_as_it_is_written() {
+    let engine = index_values(json!(["2026-05-31T23:00:00-05:00", "2026-06-01T00:30:00+02:00"]));
+    for query in ["2026-06-01", "2026-06-01T00:30:00+02:00"] {
+        let response = engine.run_facet_search(json!({"facetName": "value", "facetQuery": query}));
+        assert_eq!(
+            response.unwrap()["facetHits"],
+            json!([{"value": "2026-06-01T00:30:00+02:00", "count": 1}])
+        );
+    }
+}

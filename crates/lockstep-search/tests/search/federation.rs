@@ -215,3 +215,30 @@ fn hits_beyond_the_limit_of_one_index_displace_none_of_another() {
         assert_eq!(crate::client::get_ids(&response["hits"]), [99]);
     }
 }
+
+#[test]
+fn queries_with_different_distinct_attributes_have_an_exact_total_and_no_facets() {
+    let documents = (0..12).map(|id| json!({"id": id, "group": id / 3, "brand": id / 6}));
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["group", "brand"]}),
+        documents.collect(),
+    );
+    for filter in ["brand = 0", "brand EXISTS"] {
+        let mut queries = [
+            json!({"indexUid": "parts", "filter": filter, "distinct": "group"}),
+            json!({"indexUid": "parts", "filter": "brand = 1"}),
+        ];
+        for _ in 0..2 {
+            let run_federation =
+                |it| engine.run_multi_search(json!({"federation": it, "queries": queries}));
+            let response = run_federation(json!({})).unwrap();
+            let mut ids = get_ids(&response["hits"]);
+            ids.sort();
+            assert_eq!(ids, [0, 3, 6, 7, 8, 9, 10, 11]);
+            assert_eq!(response["estimatedTotalHits"], 8);
+            let error = run_federation(json!({"facetsByIndex": {"parts": ["brand"]}})).unwrap_err();
+            assert_eq!(error.code, lockstep_types::ErrorCode::InvalidMultiSearchDistinct);
+            queries.reverse();
+        }
+    }
+}

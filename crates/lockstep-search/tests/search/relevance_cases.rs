@@ -349,3 +349,19 @@ fn a_frequent_json_number_matches_beside_a_rare_or_a_frequent_word() {
         assert_eq!(engine.search_ids(request), expected, "{name}");
     }
 }
+
+#[test]
+fn an_attribute_that_moves_before_its_parent_becomes_the_title() {
+    let documents = json!([{"id": 1, "product": {"name": "brake mounting kit", "note": "brake"}}, {"id": 2, "product": {"name": "brake"}}]);
+    let settings = json!({"searchableAttributes": ["product.name", "product"]});
+    let expected = TestEngine::with_index(settings.clone(), documents.clone());
+    let actual = TestEngine::with_index(
+        json!({"searchableAttributes": ["product", "product.name"]}),
+        documents,
+    );
+    actual.update_settings(crate::client::INDEX_UID, &settings);
+    let [actual, expected] = [actual, expected].map(|it| {
+        it.run_search(json!({"q": "brake", "showRankingScore": true})).unwrap()["hits"].take()
+    });
+    assert_eq!(actual, expected);
+}

@@ -14,9 +14,7 @@ use super::forward::ForwardArray;
 use super::layout::{ColumnKind, ColumnLayout, FIRST_VALUE_CODE, TimestampLayout};
 use super::table::ColumnRecord;
 use super::value::decode_text;
-use super::{
-    CacheKey, CodeSet, ColumnValue, Columns, Number, Table, ValueKey, normalize_facet_text,
-};
+use super::{CacheKey, CodeSet, ColumnValue, Columns, Number, Table, ValueKey};
 use crate::cache::estimate_bitmap_bytes;
 use crate::rank_directory::RankDirectory;
 use lockstep_codec::encoding::prefetch_line;
@@ -133,10 +131,7 @@ impl<'a> Column<'a> {
 
     /// Like [`Self::get_normalized`], but a timestamp keeps its offset.
     pub fn get_written_text(&self, code: u32) -> Cow<'a, str> {
-        match self.get_value(code) {
-            value if value.is_timestamp() => normalize_facet_text(value.original).into(),
-            value => value.normalized.into(),
-        }
+        self.get_value(code).get_written_text()
     }
 
     pub fn get_timestamps(&self) -> Option<&TimestampLayout> {

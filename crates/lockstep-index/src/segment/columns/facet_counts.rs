@@ -25,7 +25,7 @@ impl<'a> FacetCounts<'a> {
     /// number, is accepted. Each spelling occurs once, with the sum of its counts.
     pub fn iterate_values(
         &self,
-        accept: Option<&dyn Fn(&str) -> bool>,
+        accept: Option<&dyn Fn(ColumnValue) -> bool>,
     ) -> impl Iterator<Item = ValueCount<'a>> {
         let mut cursors = Vec::from_iter(self.columns.iter().filter_map(Cursor::new));
         // Columns mostly have the same values, so one pass finds the smallest and its equals.
@@ -54,18 +54,15 @@ impl<'a> FacetCounts<'a> {
                     }
                 }
                 let normalized = decode_text(smallest.normalized);
-                if accept.is_none_or(|accept| accept(normalized)) {
-                    let original = if smallest.original.is_empty() {
-                        normalized
-                    } else {
-                        decode_text(smallest.original)
-                    };
-                    let key =
-                        smallest.number.map_or(ValueKey::String(normalized), ValueKey::Number);
-                    return Some(ValueCount {
-                        value: ColumnValue { key, normalized, original },
-                        count,
-                    });
+                let original = if smallest.original.is_empty() {
+                    normalized
+                } else {
+                    decode_text(smallest.original)
+                };
+                let key = smallest.number.map_or(ValueKey::String(normalized), ValueKey::Number);
+                let value = ColumnValue { key, normalized, original };
+                if accept.is_none_or(|accept| accept(value)) {
+                    return Some(ValueCount { value, count });
                 }
             }
         })

@@ -68,8 +68,8 @@ pub use text_matches::{BatchVisitor, TextBase, TextMatches};
 pub use top::select_top_documents;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};
 pub(crate) use value::{
-    DATE_TIME_LENGTH, LAST_MONTH_PREFIX, is_quantity, normalize_last_month_timestamp,
-    normalize_timestamp,
+    DATE_TIME_LENGTH, LAST_MONTH_PREFIX, has_only_digit_groups, is_quantity,
+    normalize_last_month_timestamp, normalize_timestamp,
 };
 pub(crate) use write::ChunkWriter;
 #[cfg(test)]

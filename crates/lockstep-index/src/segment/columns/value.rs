@@ -1,5 +1,6 @@
 //! Column values and their total order.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use unicode_normalization::UnicodeNormalization;
@@ -140,6 +141,14 @@ impl<'a> ColumnValue<'a> {
         text.len() == TIMESTAMP_LENGTH && [text[10], text[19], text[29]] == *b"t.z"
     }
 
+    /// Like `normalized`, but a timestamp keeps its offset.
+    pub fn get_written_text(self) -> Cow<'a, str> {
+        match self.is_timestamp() {
+            true => normalize_facet_text(self.original).into(),
+            false => self.normalized.into(),
+        }
+    }
+
     /// Equal for values with one identity, and in a fraction of its memory.
     pub fn hash_identity(self) -> u128 {
         match self.key {
@@ -222,11 +231,16 @@ fn is_decimal(text: &str) -> bool {
 /// Whether equality by value is safe for the numeric string `text`. Leading zeros, or groups of
 /// digits as in `1 457 429 192`, denote an identifier.
 pub(crate) fn is_quantity(text: &str) -> bool {
+    !matches!(text.trim_start_matches('-').as_bytes(), [b'0', b'0'..=b'9', ..])
+        && !has_only_digit_groups(text)
+}
+
+pub(crate) fn has_only_digit_groups(text: &str) -> bool {
     let bytes = text.trim_start_matches('-').as_bytes();
     let is_grouped = |separator| {
         bytes.iter().all(|&byte| byte.is_ascii_digit() || byte == separator)
             && bytes.iter().filter(|&&byte| byte == separator).count()
                 > usize::from(separator == b'.')
     };
-    !matches!(bytes, [b'0', b'0'..=b'9', ..]) && !is_grouped(b' ') && !is_grouped(b'.')
+    is_grouped(b' ') || is_grouped(b'.')
 }
