@@ -11,4 +11,11 @@ stored.
 
 **Cost.** An id that ends in ` Total`, beside amounts only, needs JSON.
 
-**Open.** `Total 2 boxes` and `4711 Result` are stored. They have the form of a product's id.
+**Follow-up.** `Total 2 boxes` and `4711 Result` were still stored, because their words were in no list.
+A capitalized label is now a total if a word of three lowercase letters follows it before any capital.
+` Result` and ` Sum` are suffixes like ` Total` (`a_totals_label_with_unknown_words_is_no_document`).
+The id `Total 9000 oil`, beside amounts only, now needs JSON.
+
+**No rule decides the rest.** `id,stock⏎4711,5⏎Total 2 Kartons,5` is a file with a total. With the name
+of a product in place of `Kartons`, as in `Total 9000 Energy`, it is an ordinary stock list, and only a
+dictionary tells them apart. A sum does not: two products can have the same stock.

@@ -20,13 +20,32 @@ if the file violates RFC 4180 elsewhere.
 **Cost.** More lines are rejected: an inch mark no longer ends the doubt, and up to 20 final rows after
 `"1/2""` may be a truncated cell. Each record is scanned twice; not measured.
 
-**Open.** An HTTP upload accepts a quote in an unquoted cell, as released. A misquoted cell whose lines
-all read as valid rows is therefore split there.
-So is a cell of more than 20 lines whose first and last lines both end in a digit and a quote. Joining
-at any distance would refuse long files for two unrelated inch marks.
+## Cells whose lines are all valid rows
 
-**Follow-up.** Another independent model tester found that `"Pad, size 10",5` was joined with a later
-complete row with `Type A"`, or with `3/4"` after a short row. Such rows stay separate, as released
-(`a_quote_in_a_complete_row_does_not_reopen_a_closed_cell`). The cost is that a misquoted cell with the
-same first and last lines is split. In the last column no cell follows the quote, and the rows are still
-joined and rejected. Both have an expected failure. The generated tests now also bound rejections.
+Model testers of these fixes found that an upload split such a cell, and that `import` split one with
+over 20 lines or with a first line such as `K1,"Disc 15",front`.
+
+**Cause.** Only `import` looked for an unmatched quote. Its limit counted lines that are no rows, and it
+had an exception for `"Pad, size 10",5` before `Type A"`.
+
+**Fix.** From cluster version 3, uploads and `import` share one check (`unmatched_quotes.rs`): an unquoted
+cell that ends in an unmatched quote, which is no inch mark, is refused within 20 rows below a quoted
+cell of its column that may end in an inch mark. In `import`, the limit counts only complete rows, and
+two short rows that complete each other are joined within 32,767 bytes.
+
+**Tests.** `an_upload_refuses_a_misquoted_cell_whose_lines_are_all_valid_rows`,
+`no_line_of_a_misquoted_cell_between_two_complete_rows_becomes_a_row`,
+`no_line_of_a_long_cell_between_two_inch_marks_becomes_a_row`,
+`an_inch_mark_or_a_pair_of_quotes_does_not_reopen_a_cell_of_the_last_column`.
+
+**Cost.** `A,5,"Pad, size 10"⏎B,5,Nut⏎C,5,Type A"` is refused, although 0.2.0 loads it. A writer that does
+not double quotes produces these same bytes for three rows and for one row with a three-line cell, so
+any rule that loads the first splits the second. Uploads read each quoted cell once more; not measured.
+
+**No rule decides the rest.** If the last line ends in a digit, as in `C,5,Pipe 3/4"`, the same bytes are
+an ordinary file with an inch mark, and load as rows. So do valid rows whose unmatched quote is more
+than 20 rows away. That limit is a choice between the two readings.
+
+**Tried.** A limit of 32,767 bytes for every case. One mistyped quote or one short row then refuses a
+whole catalog, also with `--skip-invalid`
+(`a_quoted_cell_that_ends_in_a_digit_does_not_join_valid_rows`).

@@ -1,10 +1,18 @@
-# A padded cell hides two joined CSV rows (open)
+# A padded cell hid two joined CSV rows
 
-**Found by.** An independent model tester of the last fixes.
+**Found** by an independent model tester of the last fixes. `A,"Hose, Ate , POA ` and
+`B,Pipe 3/4", Ate , $12.50 ` became one document, as in 0.2.0.
 
-**How it shows.** `A,"Hose, Ate , POA ` and `B,Pipe 3/4", Ate , $12.50 ` become one document, as in 0.2.0.
+**Cause.** A delimiter before a space counted as prose unless the quoted cell had a padded amount.
 
-**Cause.** The check in `row_parser.rs` needs a padded amount inside the quoted cell. A broader check found this
-case, but refused an ordinary description such as `Fits 2018, 2019, 2020`, and was narrowed. No other fix was tried.
+**Fix.** From cluster version 3, a delimiter counts if the text after it is padded on both sides,
+whatever that text and the other cells are. A cell that ends in prose, as in `, 2020"`, is exempt: the
+column of a stray quote has no padding.
 
-**Test.** `a_stray_quote_joins_no_rows_around_a_padded_cell`, expected to fail.
+**Tried.** Counting every delimiter beside a padded cell refused `Fits 2018, 2019, 2020`.
+
+**Test.** `a_stray_quote_joins_no_rows_around_a_padded_cell`,
+`spaces_around_the_delimiters_of_prose_are_no_padding`.
+
+**Cost.** `A,"Pad, front ⏎Sizes 8,10",5` has the same form, and needs JSON. None of 2,400 catalogs that
+were generated with Python's `csv` module is refused.

@@ -17,3 +17,4 @@ The first row may also omit its last cells (`a_short_row_does_not_hide_ditto_mar
 **Follow-up.** Another independent model tester found that this cost refused a valid export with an
 accounting price. The quoted cell must now contain a padded amount too
 (`a_multi_line_description_beside_a_padded_amount_is_accepted`).
+[One rule](bug-padded-cell-hides-joined-rows.md) has since replaced both conditions.

@@ -6,7 +6,7 @@ use rand::prelude::*;
 use serde_json::json;
 
 use crate::ingestion::{CSV, ingest_payload};
-use crate::supplier_files::list_rows;
+use crate::supplier_files::{assert_refused, list_rows, try_list_rows};
 
 const FIRST_LINES: &str = "Brake pad|Hose 1/2\"|\"Pro\" kit|Kit \"Pro\"|Bolt, M8|15\" wheel, black|\
     Hose 3/8\", black|Nut|Disc";
@@ -156,51 +156,99 @@ fn a_file_that_quotes_only_delimiters_and_line_breaks_yields_only_written_rows()
 }
 
 #[test]
-#[should_panic(expected = "a line of a cell became a row")]
 fn no_line_of_a_long_cell_between_two_inch_marks_becomes_a_row() {
-    let inner_lines = "B1,2 sets,front\n".to_owned() + &"text\n".repeat(20);
-    let file = format!("id,name,brand\nK1,\"Kit for 15\"\n{inner_lines}size 8\",Ate\n");
-    let rows = list_rows(CSV, file.as_bytes());
-    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line of a cell became a row");
+    let text_lines = "B1,2 sets,front\n".to_owned() + &"text\n".repeat(20);
+    for (first_line, inner_lines, last_line) in [
+        ("K1,\"Kit for 15\"", &text_lines, "size 8\",Ate"),
+        ("K1,Ate,\"Kit for 15\"", &text_lines, "size 8\""),
+        ("K1,\"Kit for 15\"", &"B1,2 sets,front\n".repeat(100), "size 8\",Ate"),
+    ] {
+        assert_no_valid_row(&format!("id,a,b\n{first_line}\n{inner_lines}{last_line}\n"));
+    }
+}
+
+/// Requires that each row of `file` is invalid, or that the whole file is refused.
+#[track_caller]
+fn assert_no_valid_row(file: &str) {
+    let rows = try_list_rows(CSV, file.as_bytes()).unwrap_or_default();
+    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line of a cell became a row in {file:?}");
 }
 
 #[test]
-#[should_panic(expected = "a line of a cell became a document")]
 fn an_upload_refuses_a_misquoted_cell_whose_lines_are_all_valid_rows() {
-    let result = ingest_payload(CSV, "id,brand,text\nA1,Ate,\"Hose 1/2\"\nGolf,Polo,Passat\"\n");
-    assert!(result.is_err(), "a line of a cell became a document");
+    assert_refused("id,brand,text\nA1,Ate,\"Hose 1/2\"\nGolf,Polo,Passat\"\n", "1 row(s) above", 3);
 }
 
 #[test]
-fn a_quote_in_a_complete_row_does_not_reopen_a_closed_cell() {
-    for (last_rows, valid_count) in
-        [("C,Type A\",5\n", 17), ("Z,short\nC,Pipe 3/4\",5\nD,Nut,5\n", 18)]
-    {
-        let inner_rows = "B,Nut,5\n".repeat(15);
-        let file = format!("id,name,price\nA,\"Pad, size 10\",5\n{inner_rows}{last_rows}");
-        let rows = list_rows(CSV, file.as_bytes());
-        assert_eq!(rows.iter().filter(|(_, row)| row.is_ok()).count(), valid_count);
+fn no_line_of_a_misquoted_cell_between_two_complete_rows_becomes_a_row() {
+    for (first_line, last_line) in [
+        ("K1,\"Disc 15\",front", "Golf,Polo\",Ate"),
+        ("A,\"Pad, size 10\",5", "C,Type A\",5"),
+        ("A,5,\"Pad, size 10\"", "C,5,Type A\""),
+    ] {
+        for row_count in [0, 1, 19] {
+            let inner_rows = "P1,2 sets,rear\n".repeat(row_count);
+            let file = format!("id,a,b\n{first_line}\n{inner_rows}{last_line}\n");
+            assert_no_valid_row(&file);
+            assert_refused(&file, "no opening quote", row_count + 3);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "a line of a cell became a row")]
-fn no_line_of_a_misquoted_cell_between_two_complete_rows_becomes_a_row() {
-    let rows =
-        list_rows(CSV, b"id,name,brand\nK1,\"Disc 15\",front\nP1,2 sets,rear\nGolf,Polo\",Ate\n");
-    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line of a cell became a row");
+fn a_quote_in_a_complete_row_does_not_reopen_a_closed_cell() {
+    let inner_rows = "B,Nut,5\n".repeat(15);
+    let file = format!(
+        "id,name,price\nA,\"Pad, size 10\",5\n{inner_rows}Z,short\nC,Pipe 3/4\",5\nD,Nut,5\n"
+    );
+    let rows = list_rows(CSV, file.as_bytes());
+    assert_eq!(rows.iter().filter(|(_, row)| row.is_ok()).count(), 18);
+}
+
+#[track_caller]
+fn assert_each_line_is_valid(file: &str) {
+    let documents = ingest_payload(CSV, file).expect(file);
+    assert_eq!(documents.len(), file.lines().count() - 1);
+    let rows = list_rows(CSV, file.as_bytes()).into_iter().map(|(_, row)| row);
+    assert_eq!(Result::from_iter(rows), Ok(documents));
 }
 
 #[test]
-#[should_panic(expected = "a valid row is rejected")]
-fn a_quote_in_a_complete_row_does_not_reopen_a_cell_of_the_last_column() {
-    let rows = list_rows(CSV, b"id,price,name\nA,5,\"Pad, size 10\"\nB,5,Nut\nC,5,Type A\"\n");
-    assert!(rows.iter().any(|(line, row)| *line == 3 && row.is_ok()), "a valid row is rejected");
+fn an_inch_mark_or_a_pair_of_quotes_does_not_reopen_a_cell_of_the_last_column() {
+    for name in
+        ["Pipe 3/4\"", "Valve ½ \"", "Kit \"Pro\"", "Type-\"A\"", "Kit \" Pro \"", "Satz „Profi\""]
+    {
+        assert_each_line_is_valid(&format!(
+            "id,price,name\nA,5,\"Pad, size 10\"\nB,5,Nut\nC,5,{name}\n"
+        ));
+    }
 }
 
 #[test]
-#[should_panic(expected = "two rows became one document")]
+fn an_unmatched_quote_that_can_close_no_cell_is_text() {
+    let distant_cell =
+        (0..20).fold("A,5,\"Pad, size 10\"".to_owned(), |rows, id| format!("{rows}\n{id},5,Nut"));
+    for rows in ["A,5,\"Pad, front\"", "A,\"1,50\",Pad", &distant_cell] {
+        assert_each_line_is_valid(&format!("id,price,name\n{rows}\nC,5,Type A\"\n"));
+    }
+}
+
+#[test]
 fn a_stray_quote_joins_no_rows_around_a_padded_cell() {
-    let payload = "id,name,brand,price\nA,\"Hose, Ate , POA \nB,Pipe 3/4\", Ate , $12.50 \n";
-    assert!(ingest_payload(CSV, payload).is_err(), "two rows became one document");
+    for first_price in [" POA ", " $-   ", " 12 ", " $(3.50)", ""] {
+        for last_cells in [" Ate , $12.50 ", "Ate,"] {
+            let rows = format!("A,\"Hose, Ate ,{first_price}\nB,Pipe 3/4\",{last_cells}\n");
+            assert_refused(&format!("id,name,brand,price\n{rows}"), "probably not closed", 2);
+        }
+    }
+}
+
+#[test]
+fn spaces_around_the_delimiters_of_prose_are_no_padding() {
+    for payload in [
+        "id|price|text\nA| 1.50 |\"Pad\nred | green | blue | size 10\"\n",
+        "id,text,price\nA,\"Golf, 2019 \nPolo, 2021 \", $12.50 \n",
+    ] {
+        assert_eq!(ingest_payload(CSV, payload).expect(payload).len(), 1);
+    }
 }

@@ -9,7 +9,7 @@ use crate::harness::{Task, TestEngine, list_documents};
 use crate::ingestion::{CSV, ingest_payload};
 
 #[track_caller]
-fn assert_refused(payload: &str, cause: &str, line: usize) {
+pub fn assert_refused(payload: &str, cause: &str, line: usize) {
     let message = ingest_payload(CSV, payload).expect_err(payload).message;
     let has_line = [' ', '.'].iter().any(|end| message.contains(&format!("line {line}{end}")));
     assert!(message.contains(cause) && has_line, "{message}");
@@ -84,6 +84,10 @@ fn a_batch_of_version_2_keeps_its_csv_rules() {
         ("id;price:number\nA1;1.049", r#"{"id":"A1","price":1.049}"#),
         ("id,a:number,b\nA,1.049,\"2,50\"", r#"{"id":"A","a":1.049,"b":"2,50"}"#),
         ("id,a\nA,\"\nB,\"\n", r#"{"id":"A","a":"\nB,"}"#),
+        ("id,a\nA,=\"01\"", r#"{"id":"A","a":"=\"01\""}"#),
+        ("id,a\nA,\"1\"\nB,C\"", r#"{"id":"A","a":"1"}"#),
+        ("id,a,b\nA,\"x, y \nB,1\",z", r#"{"id":"A","a":"x, y \nB,1","b":"z"}"#),
+        ("id,a\nTotal 2 boxes,2", r#"{"id":"Total 2 boxes","a":"2"}"#),
         ("id;price :number\nA1;2", r#"{"id":"A1","price ":2}"#),
         ("id;price\nGesamtergebnis;2", r#"{"id":"Gesamtergebnis","price":"2"}"#),
         ("id; price\nid; price ", r#"{"id":"id","price":"price "}"#),
@@ -99,6 +103,15 @@ fn a_batch_of_version_2_keeps_its_csv_rules() {
             assert_eq!(list_documents(&engine.get_index())[0], expected);
         }
     }
+}
+
+#[test]
+fn a_batch_of_version_2_refuses_an_accounting_zero_that_was_prepared() {
+    let mut engine = TestEngine::new();
+    engine.engine_version = 2;
+    let task = Task::write_documents(WriteMethod::Replace, CSV, "id,price:number\nA,$-");
+    engine.prepare_task(&task);
+    assert!(engine.apply_task(task).error.is_some());
 }
 
 #[test]
@@ -190,6 +203,14 @@ fn a_byte_order_mark_overrides_the_charset_for_any_chunking() {
 
 /// Returns each row's line with its document, or with its text if it is invalid.
 pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
+    try_list_rows(format, bytes).unwrap()
+}
+
+/// Like `list_rows`, but returns `None` if the whole file is refused.
+pub fn try_list_rows(
+    format: DocumentFormat,
+    bytes: &[u8],
+) -> Option<Vec<(usize, Result<String, String>)>> {
     let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
     let mut rows = Vec::new();
     read_payload_rows(
@@ -210,8 +231,8 @@ pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<Str
             rows.push((row.line, result));
         },
     )
-    .unwrap();
-    rows
+    .ok()?;
+    Some(rows)
 }
 
 #[test]
@@ -451,11 +472,33 @@ fn a_short_row_does_not_hide_ditto_marks() {
 }
 
 #[test]
-#[should_panic(expected = "a row of totals became a document")]
 fn a_totals_label_with_unknown_words_is_no_document() {
-    for label in ["Total 2 boxes", "Total incl. 20% VAT", "4711 Result"] {
-        let result = ingest_payload(CSV, &format!("id,stock\n4711,5\n{label},5\n"));
-        assert!(result.is_err(), "a row of totals became a document");
+    for label in
+        ["Total 2 boxes", "Total incl. 2 Kits", "Total of 3 kits", "4711 Result", "4711 Sum"]
+    {
+        assert_refused(&format!("id,stock\n4711,5\n{label},5\n"), "row of totals", 3);
+    }
+    assert_refused("id,stock\n4711,5\nTotal incl. 20% VAT,5\n", "is invalid", 3);
+    for id in ["Total 500 ml", "Total Quartz 5 litres", "Total 5W30 oil", "total quartz 9000"] {
+        ingest_payload(CSV, &format!("id,stock\n4711,5\n{id},5\n")).expect(id);
+    }
+}
+
+#[test]
+fn a_text_formula_gives_the_text_that_a_spreadsheet_shows() {
+    let payload = "id,ean,note,formula\n=\"00123\",\"=\"\"0456\"\"\",=\"\",=\"a\"&\"b\"\n";
+    let expected = r#"{"id":"00123","ean":"0456","note":null,"formula":"=\"a\"&\"b\""}"#;
+    assert_eq!(ingest_payload(CSV, payload).unwrap(), [expected]);
+}
+
+#[test]
+fn a_dash_beside_a_currency_is_zero() {
+    for cell in [" $-   ", " $ -   ", " -   € ", "CHF -"] {
+        let documents = ingest_payload(CSV, &create_price_list(&[cell])).expect(cell);
+        assert_eq!(documents, [r#"{"id":"0","price":0}"#]);
+    }
+    for cell in ["-", " - ", "--", "+-", "-,-", "$--", "n-", "TOP-"] {
+        assert_refused(&create_price_list(&[cell]), "expects a number", 2);
     }
 }
 

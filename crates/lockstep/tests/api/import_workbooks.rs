@@ -380,27 +380,61 @@ async fn a_padded_mask_that_may_group_thousands_needs_a_type() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_integer_id_has_decimals_only_among_decimal_ids() -> Result<()> {
+async fn an_integer_id_has_only_the_decimals_of_a_mask() -> Result<()> {
     let shop = Shop::start().await?;
-    for (first_id, expected) in
-        [(13.046_f64, json!(["13.0460", "14.0000"])), (13.0, json!([13, 14]))]
-    {
-        let workbook = build_formatted_workbook(0, "0.0000", [first_id, 14.0])?;
-        let index = format!("parts{}", first_id.to_bits());
+    for (index, format_code, first_id, expected) in [
+        ("a", "0.0000", 13.046, json!(["13.0460", "14.0000"])),
+        ("b", "0.0000", 13.0, json!(["13.0000", "14.0000"])),
+        ("c", "00.00", 3.0, json!(["03.00", "14.00"])),
+        ("d", "0.00", 1000.0, json!([1000, 14])),
+    ] {
+        let workbook = build_formatted_workbook(0, format_code, [first_id, 14.0])?;
         shop.import("a.xlsx", workbook, &format!("--index {index}")).await?;
-        assert_eq!(shop.list_values(&index, "id").await?, expected);
+        assert_eq!(shop.list_values(index, "id").await?, expected);
+    }
+    let workbook = build_formatted_workbook(0, "0.00", [13.1, 14.0])?;
+    shop.assert_file_refused("a.xlsx", workbook, "--index d", "row 3: The id `14.00`").await
+}
+
+#[tokio::test]
+async fn the_text_of_an_id_does_not_depend_on_other_rows() -> Result<()> {
+    let shop = Shop::start().await?;
+    for first_id in [13.046, 15.0] {
+        let workbook = build_formatted_workbook(0, "0.0000", [first_id, 14.0])?;
+        shop.import("a.xlsx", workbook, "--index new").await?;
+    }
+    assert_eq!(shop.list_values("new", "id").await?, json!(["13.0460", "14.0000", "15.0000"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_padded_id_does_not_duplicate_the_document_of_its_number() -> Result<()> {
+    let shop = Shop::start().await?;
+    shop.store_documents("new", json!([{"id": 14}])).await?;
+    let workbook = build_formatted_workbook(0, "0.0000", [13.0, 14.0])?;
+    shop.assert_file_refused("a.xlsx", workbook.clone(), "--index new", "the index has `14`")
+        .await?;
+    shop.import("a.xlsx", workbook, "--index new --map id=id:number").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!([14, 13]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_text_of_a_string_column_does_not_depend_on_other_rows() -> Result<()> {
+    let shop = Shop::start().await?;
+    for other_price in [12.0, 12.5] {
+        let workbook = build_formatted_workbook(1, "\"R\"0", [120.0, other_price])?;
+        shop.import("a.xlsx", workbook, "--index new --map price=price:string").await?;
+        assert_eq!(shop.list_values("new", "price").await?[0], "R120");
     }
     Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "one id cell became two documents")]
-async fn the_text_of_an_id_does_not_depend_on_other_rows() {
-    let shop = Shop::start().await.unwrap();
-    for first_id in [13.046, 15.0] {
-        let workbook = build_formatted_workbook(0, "0.0000", [first_id, 14.0]).unwrap();
-        shop.import("a.xlsx", workbook, "--index parts").await.unwrap();
-    }
-    let ids = shop.list_values("parts", "id").await.unwrap();
-    assert_eq!(ids.as_array().unwrap().len(), 3, "one id cell became two documents");
+async fn a_duration_has_hours_minutes_and_seconds() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_formatted_workbook(2, "[h]:mm", [0.0625, 1.5])?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "stock").await?, json!(["01:30:00", "36:00:00"]));
+    Ok(())
 }

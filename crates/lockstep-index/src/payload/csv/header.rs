@@ -169,6 +169,7 @@ impl CsvHeader {
         for (position, (column, cell)) in pairs.enumerate() {
             self.has_text_decimal_comma |=
                 reads_text && column.column_type == ColumnType::String && is_comma_amount(cell);
+            self.differs_in_version_2 |= cell.starts_with(b"=\"");
             if column.column_type != ColumnType::Number || number_cells.get(position) == Some(&true)
             {
                 continue;
@@ -186,10 +187,10 @@ impl CsvHeader {
                     self.has_decimal_comma |= *has_comma;
                     self.has_decimal_point |= *has_point;
                 }
-                spelling @ Some(NumberSpelling::Ambiguous { .. }) => {
+                spelling @ Some(_) => {
                     self.differs_in_version_2 |= spelling != CsvRules::Version2.parse_number(text);
                 }
-                _ => {}
+                None => {}
             }
         }
     }
@@ -231,9 +232,26 @@ impl CsvRules {
     pub(super) fn parse_number(self, text: &str) -> Option<NumberSpelling> {
         match self {
             Self::Version2 => parse_number_spelling(text),
-            Self::Version3 | Self::Workbook => parse_spelling_by_digits(text),
+            Self::Version3 | Self::Workbook => {
+                parse_spelling_by_digits(text).or_else(|| parse_accounting_zero(text))
+            }
         }
     }
+
+    /// Returns the text that a spreadsheet shows for `cell`. Exports write `="00123"` to keep zeros.
+    pub(super) fn unwrap_text_formula(self, cell: &str) -> &str {
+        let text = cell.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
+        text.filter(|text| self == Self::Version3 && !text.contains('"')).unwrap_or(cell)
+    }
+}
+
+/// Parses a dash beside a currency, such as `$-`. A dash alone can also mean "no value".
+fn parse_accounting_zero(text: &str) -> Option<NumberSpelling> {
+    let (("", currency) | (currency, "")) = text.trim().split_once('-')? else { return None };
+    let is_currency = !currency.is_empty()
+        && !currency.contains(char::is_numeric)
+        && parse_number_spelling(&format!("0 {currency}")).is_some();
+    is_currency.then(|| NumberSpelling::Unambiguous { json: "0".to_owned(), decimal_mark: None })
 }
 
 /// Whether `cell` is `2,50`, `1250,500` or `2,5 €`. `2,5` and `2018,2019` are as likely lists.

@@ -7,6 +7,7 @@ mod quote_scan;
 mod respelling;
 mod row_checks;
 mod row_parser;
+mod unmatched_quotes;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ pub(super) use self::quote_errors::join_misquoted_rows;
 pub(super) use self::respelling::respell_row;
 pub(super) use self::row_checks::check_csv_id;
 use self::row_parser::RowParser;
+use self::unmatched_quotes::UnmatchedQuoteCheck;
 use super::{Token, decode_utf8};
 use crate::document::SyntaxError;
 
@@ -65,6 +67,7 @@ pub(super) struct CsvSplitter {
     explicit_delimiter: Option<u8>,
     rules: CsvRules,
     parser: RowParser,
+    quote_check: UnmatchedQuoteCheck,
     pub header: Option<CsvHeader>,
     pub renamed_labels: BTreeMap<String, String>,
     /// Whether rows are converted before all are split. The decimal marks of the columns are then
@@ -78,6 +81,7 @@ impl CsvSplitter {
             explicit_delimiter,
             rules,
             parser: RowParser::new(b','),
+            quote_check: UnmatchedQuoteCheck::default(),
             header: None,
             renamed_labels: BTreeMap::new(),
             is_streaming: false,
@@ -114,6 +118,9 @@ impl CsvSplitter {
             ));
         }
         if let Some(header) = &mut self.header {
+            if self.rules == CsvRules::Version3 {
+                self.quote_check.check_row(&self.parser)?;
+            }
             if !self.is_streaming {
                 header.record_decimal_marks(&self.parser, &[]);
             }

@@ -3,7 +3,7 @@
 //! The records from one that may leave a cell open to the last that may close it are one invalid
 //! row. Every such span has a record that violates RFC 4180, so a valid file keeps its rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::header::CsvHeader;
 use super::quote_scan::{QuoteSyntax, classify_quotes, scan_quotes};
@@ -12,7 +12,7 @@ use crate::payload::TextPosition;
 use crate::payload::rows::Record;
 
 /// Weak evidence joins at most this many records to a cell that may continue.
-const MAX_DOUBTFUL_RECORD_COUNT: usize = 20;
+pub(super) const MAX_DOUBTFUL_RECORD_COUNT: usize = 20;
 
 /// The invalid rows of a file may contain at most this many lines that also read as rows.
 const MAX_ENCLOSED_ROW_COUNT: usize = 10;
@@ -79,6 +79,15 @@ fn invalidate_ambiguous_records(header: &CsvHeader, bytes: &[u8], records: &mut 
     }
 }
 
+/// A cell whose closing quote may be an inner one.
+struct DoubtfulCell {
+    record_index: usize,
+    column: usize,
+    is_in_short_row: bool,
+    /// The number of complete rows up to its record.
+    complete_count: usize,
+}
+
 /// Maps the index of each span's first record to that of its last, and the cause. Spans can overlap.
 fn find_doubtful_spans(
     header: &CsvHeader,
@@ -99,9 +108,9 @@ fn find_doubtful_spans(
         row_bytes > MAX_CELL_BYTES
     });
 
-    // Since the last unmatched quote: the first record with an open cell, and the index and column
-    // of each cell that may be open.
-    let (mut open_index, mut doubtful_cells) = (None, Vec::<(usize, usize)>::new());
+    // Since the last unmatched quote: the first record with an open cell, and the cells that may be open.
+    let (mut open_index, mut doubtful_cells) = (None, VecDeque::<DoubtfulCell>::new());
+    let mut complete_count = 0;
     // The last record that has a faulty or doubtful quote, and the last that is no row in any reading.
     let (mut suspect_index, mut incomplete_index) = (None, None);
     // The first record whose cell reaches the end of the file, by RFC 4180 and by nested quotes.
@@ -119,6 +128,8 @@ fn find_doubtful_spans(
             true => is_row(get_text(index)),
             false => !is_open && scan.last_column == last_column,
         };
+        let is_short = !is_complete && scan.last_column < last_column;
+        complete_count += usize::from(is_complete);
         if !is_complete {
             incomplete_index = Some(index);
         }
@@ -134,17 +145,28 @@ fn find_doubtful_spans(
         let may_join = |start: usize| !(is_complete && closed_indexes.contains(&start));
 
         // An open cell may end at any quote. A doubtful one needs a fault that joining explains.
-        doubtful_cells.retain(|&(start, _)| is_near(start, index));
-        let explains_fault = |&&(start, column): &&(usize, usize)| {
-            let completes_row =
-                |end: &usize| is_open || column + scan.last_column == last_column + end;
-            is_faulty
-                && may_join(start)
-                && (has_unmatched_end || incomplete_index >= Some(start))
-                && (scan.has_isolated_quote || scan.end_columns.iter().any(completes_row))
+        while doubtful_cells.front().is_some_and(|cell| {
+            !is_near(cell.record_index, index)
+                && record.range.start - records[cell.record_index].range.end > MAX_CELL_BYTES
+        }) {
+            doubtful_cells.pop_front();
+        }
+        let explains_fault = |cell: &&DoubtfulCell| {
+            let start = cell.record_index;
+            let completes_row = scan
+                .end_columns
+                .iter()
+                .any(|end| cell.column + scan.last_column == last_column + end);
+            (completes_row && is_short && cell.is_in_short_row)
+                || (complete_count - cell.complete_count <= MAX_DOUBTFUL_RECORD_COUNT
+                    && (may_join(start) || (has_unmatched_end && completes_row))
+                    && (has_unmatched_end || incomplete_index >= Some(start))
+                    && (scan.has_isolated_quote || is_open || completes_row))
         };
-        let doubtful_index = doubtful_cells.iter().find(explains_fault).map(|&(start, _)| start);
         let may_close = scan.has_isolated_quote || (is_faulty && !scan.end_columns.is_empty());
+        let doubtful_index = (is_faulty && may_close)
+            .then(|| Some(doubtful_cells.iter().find(explains_fault)?.record_index))
+            .flatten();
         let start_index = open_index.filter(|_| may_close).or(doubtful_index);
         let start_index = start_index.or(suspect_index.filter(|&start: &usize| {
             has_unmatched_end
@@ -162,7 +184,12 @@ fn find_doubtful_spans(
             doubtful_cells.clear();
         }
         open_index = open_index.or(is_open.then_some(index));
-        doubtful_cells.extend(scan.doubtful_column.map(|column| (index, column)));
+        doubtful_cells.extend(scan.doubtful_column.map(|column| DoubtfulCell {
+            record_index: index,
+            column,
+            is_in_short_row: is_short,
+            complete_count,
+        }));
         if record.split_error.is_some() || start_index.is_some() || scan.doubtful_column.is_some() {
             suspect_index = Some(index);
         }

@@ -54,6 +54,13 @@ pub(super) fn classify_quotes(text: &[u8], delimiter: u8) -> QuoteSyntax {
     if is_quoted { QuoteSyntax::Unclosed } else { QuoteSyntax::WellFormed }
 }
 
+/// Whether a quote after `text` may be an inch mark, or the partner of a typographic quote.
+pub(super) fn may_precede_inner_quote(text: &[u8]) -> bool {
+    ends_with_size(text)
+        || (!text.is_ascii()
+            && String::from_utf8_lossy(text).matches(['„', '“', '”']).count() % 2 == 1)
+}
+
 /// A record whose quotes nest: one before a word opens, and any other closes. A quote after a digit
 /// may also be an inch mark.
 #[derive(Default)]
@@ -75,12 +82,14 @@ pub(super) fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
     let mut scan = QuoteScan::default();
     // `optional_depth` counts the quotes that stay open if every possible inch mark is one.
     let (mut depth, mut optional_depth) = (0_usize, 0_usize);
+    // The quotes of the cell that close nothing and may open, as in `Type-"A"`.
+    let mut unpaired_count = 0;
     let count_delimiters = |text: &[u8]| memchr::memchr_iter(delimiter, text).count();
     for run in iterate_quote_runs(text, delimiter) {
         let delimiter_count = count_delimiters(run.preceding_text);
         if !scan.is_open && delimiter_count > 0 {
             scan.last_column += delimiter_count;
-            depth = 0;
+            (depth, unpaired_count) = (0, 0);
         }
         if !scan.is_open && run.starts_cell {
             depth = if run.ends_cell { run.quote_count % 2 } else { run.quote_count };
@@ -92,16 +101,16 @@ pub(super) fn scan_quotes(text: &[u8], delimiter: u8) -> QuoteScan {
             depth += run.quote_count;
             continue;
         }
-        let may_be_text = ends_with_size(run.preceding_text)
-            || String::from_utf8_lossy(run.preceding_text).matches(['„', '“', '”']).count() % 2
-                == 1;
+        let may_be_text = may_precede_inner_quote(run.preceding_text);
         let (required_count, closable_count) = match (may_be_text, run.ends_cell) {
             (true, false) => (0, depth - usize::from(scan.is_open)),
             _ => (run.quote_count - usize::from(may_be_text), depth),
         };
         let closed_count = run.quote_count.min(closable_count);
-        if run.ends_cell && run.quote_count > depth {
-            let unmatched_count = required_count - depth;
+        if !run.ends_cell {
+            unpaired_count = required_count.saturating_sub(depth).abs_diff(unpaired_count);
+        } else if run.quote_count > depth {
+            let unmatched_count = (required_count - depth).saturating_sub(unpaired_count);
             if unmatched_count > optional_depth {
                 scan.has_unmatched_end = true;
             } else if unmatched_count > 0 {

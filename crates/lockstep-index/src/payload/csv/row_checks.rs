@@ -40,6 +40,9 @@ const TOTALS_QUALIFIERS: &str = "amount|value|net|gross|netto|brutto|item|items|
 /// The labels that are also brands, or prefixes of part numbers.
 const BRAND_LABELS: [&str; 6] = ["total", "sum", "suma", "summa", "soma", "somma"];
 
+/// What the Subtotal commands of Excel and LibreOffice append to the value of a group.
+const SUBTOTAL_SUFFIXES: [&str; 3] = [" Total", " Result", " Sum"];
+
 /// Checks the valid `id` of a document that was a CSV row.
 pub(in crate::payload) fn check_csv_id(
     document: &str,
@@ -114,6 +117,14 @@ fn is_quantity(text: &str) -> bool {
     pair.is_some_and(|(count, unit)| is_count(count) && is_qualifier(unit))
 }
 
+/// Whether `text` has a word of three lowercase letters before any capital, as `2 boxes` has. The
+/// names `9000 Energy` and `500 ml` have none.
+fn is_phrase(text: &str) -> bool {
+    text.split_whitespace()
+        .take_while(|word| !word.contains(char::is_uppercase))
+        .any(|word| word.chars().take_while(|letter| letter.is_lowercase()).count() >= 3)
+}
+
 /// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. One of
 /// `BRAND_LABELS` beside digits or capitals, as in `TOTAL QUARTZ`, is more likely a product.
 fn is_totals_label(label: &str) -> bool {
@@ -130,14 +141,15 @@ fn is_totals_label(label: &str) -> bool {
     }
     let is_brand = |word: &str| BRAND_LABELS.iter().any(|brand| brand.eq_ignore_ascii_case(word));
     let mut outer_words = [words.next(), words.next_back()].into_iter().flatten();
-    // The Subtotal command of Excel appends ` Total` to the value of a group.
-    if label.ends_with(" Total") || outer_words.any(|word| is_known(word) && !is_brand(word)) {
+    if SUBTOTAL_SUFFIXES.iter().any(|suffix| label.ends_with(suffix))
+        || outer_words.any(|word| is_known(word) && !is_brand(word))
+    {
         return true;
     }
-    if label.bytes().any(|byte| byte.is_ascii_digit()) {
-        return false;
-    }
     let (first_word, rest) = label.split_once(' ').unwrap_or((label, ""));
+    if label.bytes().any(|byte| byte.is_ascii_digit()) {
+        return label.starts_with(char::is_uppercase) && is_known(first_word) && is_phrase(rest);
+    }
     is_known(label)
         || label.rsplit_once(' ').is_some_and(|(_, last_word)| is_known(last_word))
         || (rest.contains(char::is_lowercase) && is_known(first_word))

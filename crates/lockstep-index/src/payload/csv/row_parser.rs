@@ -18,6 +18,8 @@ pub(super) struct RowParser {
     pub skipped_space_count: usize,
     /// Selects the checks for joined rows.
     pub rules: CsvRules,
+    /// Whether each cell begins with a quote. Can be empty for a row without quotes.
+    pub quoted_cells: Vec<bool>,
     reader: Box<Reader>,
     content: Vec<u8>,
     cell_ends: Vec<usize>,
@@ -31,6 +33,7 @@ impl RowParser {
             skips_space: true,
             skipped_space_count: 0,
             rules: CsvRules::Version2,
+            quoted_cells: Vec::new(),
             reader,
             content: vec![0; MAX_PLAIN_ROW_BYTES],
             cell_ends: Vec::new(),
@@ -49,6 +52,7 @@ impl RowParser {
     /// Parses a short, terminated row without quotes, or else returns `None`.
     fn parse_plain_row(&mut self, input: &[u8]) -> Option<usize> {
         self.cell_ends.clear();
+        self.quoted_cells.clear();
         self.skipped_space_count = 0;
         let (mut content_length, mut previous_byte) = (0, None);
         for (offset, &byte) in input.iter().take(MAX_PLAIN_ROW_BYTES).enumerate() {
@@ -77,6 +81,7 @@ impl RowParser {
         // A reader that has read nothing yet would drop a byte order mark.
         self.reader.read_field(b"\n", &mut self.content);
         self.cell_ends.clear();
+        self.quoted_cells.clear();
         self.skipped_space_count = 0;
         let (mut cell_start, mut offset, mut content_length) = (0, 0, 0);
         loop {
@@ -96,6 +101,7 @@ impl RowParser {
                     // The last byte read is the delimiter or terminator, except at the end of input.
                     let cell = &input[cell_start..offset - usize::from(read_bytes > 0)];
                     check_quotes(cell).map_err(|error| error.add_offset(cell_start))?;
+                    self.quoted_cells.push(cell.starts_with(b"\""));
                     self.cell_ends.push(content_length);
                     if self.cell_ends.len() > MAX_FIELD_COUNT {
                         return reject(format!(
@@ -135,28 +141,10 @@ impl RowParser {
                 .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
                 .count()
         };
-        // If padded amounts are both beside and inside a multi-line cell, a space after a delimiter
-        // is no sign of prose. A padded integer can be the end of a line of prose.
-        let encloses_amount = self.iterate_cell_bytes().any(|cell| {
-            cell.split(|byte| b"\r\n".contains(byte))
-                .flat_map(|line| line.split(|&byte| byte == self.delimiter).skip(1))
-                .any(|part| {
-                    is_padded_amount(part) && !part.trim_ascii().iter().all(u8::is_ascii_digit)
-                })
-        });
-        let has_padded_cell = self.iterate_cell_bytes().any(|cell| {
-            matches!(cell, [b' ', .., b' '])
-                && !cell.trim_ascii().is_empty()
-                && memchr::memchr2(b'\r', b'\n', cell).is_none()
-        });
         let count_with_padding = |line: &[u8]| {
             let parts = line.split(|&byte| byte == self.delimiter).skip(1);
             parts
-                .filter(|part| {
-                    (has_padded_cell && encloses_amount)
-                        || part.starts_with(b" ") == self.skips_space
-                        || is_padded_amount(part)
-                })
+                .filter(|part| part.starts_with(b" ") == self.skips_space || is_padded(part))
                 .count()
         };
         let is_version_3 = self.rules == CsvRules::Version3;
@@ -176,7 +164,11 @@ impl RowParser {
                     && inner.iter().all(|line| count_delimiters(line) == last_column)
                     && count_delimiters(last) == column
             };
-            if (are_rows(&count_delimiters) || (is_version_3 && are_rows(&count_with_padding)))
+            // A padded cell cannot begin with a stray quote, so that column has no padding.
+            let ends_in_prose = memchr::memrchr(self.delimiter, last)
+                .is_some_and(|offset| count_delimiters(&last[offset..]) == 0);
+            if (are_rows(&count_delimiters)
+                || (is_version_3 && !ends_in_prose && are_rows(&count_with_padding)))
                 && (!inner.is_empty() || ends_with_size(last))
             {
                 return reject(format!(
@@ -231,15 +223,19 @@ impl RowParser {
     }
 }
 
-/// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 `.
-fn is_padded_amount(text: &[u8]) -> bool {
+/// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
+/// negative amount has a parenthesis in place of the last one.
+fn is_padded(text: &[u8]) -> bool {
     matches!(text, [b' ', .., b' '])
-        && str::from_utf8(text).ok().and_then(crate::parse_number_spelling).is_some()
+        || (matches!(text, [b' ', .., b')']) && !text.iter().any(u8::is_ascii_alphabetic))
 }
 
 /// Whether a quote after `text` would be an inch mark.
 pub(super) fn ends_with_size(text: &[u8]) -> bool {
-    String::from_utf8_lossy(text).trim_end().ends_with(char::is_numeric)
+    match text.last() {
+        Some(byte) if byte.is_ascii_graphic() => byte.is_ascii_digit(),
+        _ => String::from_utf8_lossy(text).trim_end().ends_with(char::is_numeric),
+    }
 }
 
 /// Rejects a quoted cell that is not closed where it ends. The lenient parser would silently join

@@ -9,7 +9,7 @@ use super::ImportOptions;
 use super::column_types::infer_column_types;
 use super::rows::{ReadOptions, Rows};
 use super::source::Source;
-use super::stored_index::StoredIndex;
+use super::stored_index::{PAGE_LENGTH, StoredIndex};
 
 fn normalize_name(name: &str) -> String {
     name.to_lowercase().replace([' ', '_', '-'], "")
@@ -66,6 +66,9 @@ pub(super) async fn read_matched_rows(
     if formatted_source.is_some() {
         rows = read_again(rows, source, &read_options)?;
     }
+    if let Some(index) = index.filter(|_| formatted_source.is_some()) {
+        check_padded_ids(index, source, &rows).await?;
+    }
     if let Some(index) = index.filter(|_| options.update && source.is_csv())
         && infer_column_types(index, source, &rows, &mut read_options).await?
     {
@@ -94,6 +97,29 @@ pub(super) async fn read_matched_rows(
         rows = read_again(rows, &source, &read_options)?;
     }
     Ok(rows)
+}
+
+/// Fails if a number cell that shows `14.0000` would duplicate the stored document `14`.
+async fn check_padded_ids(index: &StoredIndex<'_>, source: &Source, rows: &Rows) -> Result<()> {
+    let listed_ids = BTreeSet::from_iter(rows.accepted.iter().map(|row| &row.id));
+    let pairs =
+        rows.accepted.iter().filter_map(|row| Some((row, source.find_unpadded_id(row.line)?)));
+    let pairs = Vec::from_iter(pairs.filter(|(_, digits)| !listed_ids.contains(digits)));
+    for page in pairs.chunks(PAGE_LENGTH / 2) {
+        let ids = Vec::from_iter(page.iter().flat_map(|&(row, digits)| [&row.id, digits]));
+        let documents = index.fetch_by_ids(&ids, &[]).await?;
+        for &(row, digits) in page {
+            ensure!(
+                documents.contains_key(&row.id) || !documents.contains_key(digits),
+                "nothing was imported, because {} shows the id `{}`, but the index has `{digits}`; pass \
+                 --map 'COLUMN={}:number' for that document, or enter the id as text for a new one",
+                source.describe_line(row.line),
+                row.id,
+                rows.primary_key
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Adds the names of matching attributes to `options`. Returns whether it added any.

@@ -213,7 +213,9 @@ fn build_request(
 ) -> TaskRequest {
     let (format, charset, body) = if rows.equals_source() {
         (source.format, source.charset, source.bytes)
-    } else if let Some(csv) = source.is_csv().then(|| encode_csv(&rows.accepted)).flatten() {
+    } else if let Some(csv) =
+        source.is_csv().then(|| encode_csv(&rows.accepted, &rows.primary_key)).flatten()
+    {
         (ENCODED_FORMAT, None, csv.into())
     } else {
         (DocumentFormat::Ndjson, None, rows.encode_ndjson().into())

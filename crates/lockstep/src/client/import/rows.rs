@@ -174,7 +174,12 @@ impl Rows {
             })?,
         };
         for mut row in std::mem::take(&mut self.accepted) {
-            match read_row_id(self.source.format, &row.document, &self.primary_key) {
+            // The decimals of a mask such as `00.00` are no sign of a reformatted CSV cell.
+            let format = match self.source.find_unpadded_id(row.line) {
+                Some(_) => DocumentFormat::Ndjson,
+                None => self.source.format,
+            };
+            match read_row_id(format, &row.document, &self.primary_key) {
                 Ok(id) => {
                     row.id = unescape_string(id).into_owned();
                     self.accepted.push(row);

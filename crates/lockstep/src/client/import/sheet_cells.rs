@@ -12,7 +12,18 @@ use super::digit_mask::{FormatKind, apply_digit_mask, apply_text_format, pad_dec
 /// From this magnitude on, a floating-point number stands for several integers.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+
+/// The columns in which every format that can be a digit mask is applied.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct CodeColumns {
+    /// The primary key, which is never an amount.
+    pub key_column: Option<u32>,
+    /// The columns of type `:string`.
+    pub string_columns: BTreeSet<u32>,
+}
 
 /// Rows and columns count from 0.
 #[derive(Default)]
@@ -26,13 +37,14 @@ pub(super) struct SheetCells {
     pub formatted_columns: BTreeMap<u32, Option<String>>,
     /// By row and column, the text of each number whose format adds zeros, such as `13.0460`.
     pub padded_decimals: BTreeMap<(u32, u32), String>,
+    /// By row, the digits of each integer id whose format adds decimals.
+    pub padded_ids: BTreeMap<u32, String>,
 }
 
-/// In `code_columns`, every format that can be a digit mask is applied.
 pub(super) fn read_cells(
     bytes: &[u8],
     sheet: Option<&str>,
-    code_columns: &BTreeSet<u32>,
+    code_columns: &CodeColumns,
 ) -> Result<SheetCells> {
     verify_checksums(bytes).context("cannot read the workbook")?;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
@@ -105,10 +117,15 @@ fn has_exact_digits(number: f64) -> bool {
     number.abs() < MIN_INEXACT_INTEGER
 }
 
+/// Whether the padded integer `text` has more decimals than an amount.
+fn has_mask_decimals(text: &str) -> bool {
+    text.contains(".000")
+}
+
 fn read_values(
     workbook: &mut Workbook,
     name: &str,
-    code_columns: &BTreeSet<u32>,
+    code_columns: &CodeColumns,
 ) -> Result<SheetCells> {
     let mut cells = SheetCells::default();
     let (mut masked_cells, mut fraction_formats) = (Vec::new(), BTreeSet::new());
@@ -155,21 +172,36 @@ fn read_values(
             value => drop(cells.rows.entry(row).or_default().insert(column, value)),
         }
     }
-    // The id 14 under `0.0000` is `14.0000` only if its column has a fraction under that format.
-    padded_integers.retain(|(_, column_format, ..)| fraction_formats.contains(column_format));
+    // The id 14 is `14.0000` under `0.0000`, and 14 under the default number format `0.00`. Beside
+    // fractions, that format may be a mask: the check of ids then refuses `14.00`.
+    padded_integers.retain(|(_, column_format, text, _)| {
+        has_mask_decimals(text) || fraction_formats.contains(column_format)
+    });
     masked_cells.extend(padded_integers);
     let header_row = cells.rows.keys().next().copied();
     for (row, column_format, text, kind) in masked_cells {
         let (column, has_fraction) = (column_format.0, fraction_formats.contains(&column_format));
+        let is_key = code_columns.key_column == Some(column);
         let is_ambiguous = match (kind, has_fraction) {
-            _ if code_columns.contains(&column) => None,
+            _ if is_key => None,
+            (FormatKind::Amount, _) => Some(false),
+            _ if code_columns.string_columns.contains(&column) => None,
             (FormatKind::Code | FormatKind::Ambiguous, _) if Some(row) == header_row => None,
             (FormatKind::Code, false) => None,
             (FormatKind::Code, true) | (FormatKind::Ambiguous, false) => Some(true),
-            (FormatKind::Ambiguous, true) | (FormatKind::Amount, _) => Some(false),
+            (FormatKind::Ambiguous, true) => Some(false),
         };
         let Some(is_ambiguous) = is_ambiguous else {
-            cells.rows.entry(row).or_default().insert(column, Data::String(text));
+            let is_padded =
+                cells.padded_decimals.contains_key(&(row, column)) || has_mask_decimals(&text);
+            let shown_number = text.parse::<f64>().ok().filter(|_| is_key && is_padded);
+            let cell = cells.rows.entry(row).or_default().insert(column, Data::String(text));
+            if let Some(Data::Float(number)) = cell
+                && number.fract() == 0.0
+                && shown_number == Some(number)
+            {
+                cells.padded_ids.insert(row, number.to_string());
+            }
             continue;
         };
         let description = cells.formatted_columns.entry(column).or_default();
@@ -259,6 +291,11 @@ pub(super) fn format_cell(cell: &Data) -> String {
                 (0, 0, 0) => date,
                 _ => format!("{date}T{time_of_day}"),
             }
+        }
+        Data::DateTime(duration) => {
+            let sign = if duration.as_f64() < 0.0 { "-" } else { "" };
+            let seconds = (duration.as_f64().abs() * SECONDS_PER_DAY).round() as u64;
+            format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
         }
         _ => cell.to_string(),
     }

@@ -11,6 +11,7 @@ use clap::ValueEnum;
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
+use super::sheet_cells::CodeColumns;
 use super::workbook::{SheetLayout, SheetRejects, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -75,7 +76,7 @@ impl Source {
                 return Self::convert_sheet(
                     bytes.into(),
                     options.sheet.clone(),
-                    BTreeSet::new(),
+                    CodeColumns::default(),
                     &SheetRejects::default(),
                 );
             }
@@ -86,7 +87,7 @@ impl Source {
     fn convert_sheet(
         workbook: Bytes,
         name: Option<String>,
-        code_columns: BTreeSet<u32>,
+        code_columns: CodeColumns,
         rejects: &SheetRejects,
     ) -> Result<Self> {
         let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejects)?;
@@ -119,7 +120,7 @@ impl Source {
     ) -> Result<Option<Self>> {
         let Some(sheet) = &self.sheet else { return Ok(None) };
         let code_columns = sheet.find_code_columns(primary_key, renamed_columns)?;
-        if code_columns.is_empty() {
+        if code_columns == CodeColumns::default() {
             return Ok(None);
         }
         Self::convert_sheet(
@@ -138,6 +139,11 @@ impl Source {
     /// Returns why the sheet row of a line is invalid, if its text does not show that.
     pub fn find_row_error(&self, line: usize) -> Option<&String> {
         self.sheet.as_ref().and_then(|sheet| sheet.row_errors.get(&sheet.line_rows[line - 1]))
+    }
+
+    /// Returns the digits of a line's id, if it is a workbook's integer whose format adds decimals.
+    pub fn find_unpadded_id(&self, line: usize) -> Option<&String> {
+        self.sheet.as_ref().and_then(|sheet| sheet.padded_ids.get(&sheet.line_rows[line - 1]))
     }
 
     /// Returns what the rejects file changes in the sheet row of a line.

@@ -159,9 +159,16 @@ impl<'a> StoredIndex<'a> {
         rows: &[&Row],
         fields: &[&str],
     ) -> Result<HashMap<String, Box<RawValue>>> {
+        self.fetch_by_ids(&Vec::from_iter(rows.iter().map(|row| &row.id)), fields).await
+    }
+
+    pub async fn fetch_by_ids(
+        &self,
+        ids: &[&String],
+        fields: &[&str],
+    ) -> Result<HashMap<String, Box<RawValue>>> {
         let Some(key) = &self.primary_key else { return Ok(HashMap::new()) };
         let fields = [fields, &[key]].concat();
-        let ids = Vec::from_iter(rows.iter().map(|row| &row.id));
         let page =
             self.fetch_page(json!({"ids": ids, "fields": fields, "limit": ids.len()})).await?;
         let pair_with_id = |document: Box<RawValue>| {

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use lockstep_index::{RowOptions, iterate_fields, read_payload_rows, unescape_string};
+use lockstep_index::{RowOptions, iterate_fields, read_payload_rows, read_row_id, unescape_string};
 use lockstep_types::DocumentFormat;
 
 use super::rows::Row;
@@ -10,7 +10,7 @@ use super::rows::Row;
 pub(super) const ENCODED_FORMAT: DocumentFormat = DocumentFormat::Csv { delimiter: Some(b',') };
 
 /// Returns `None` if CSV would not give the same documents, as when rows omit their empty cells.
-pub(super) fn encode_csv(rows: &[Row]) -> Option<Vec<u8>> {
+pub(super) fn encode_csv(rows: &[Row], primary_key: &str) -> Option<Vec<u8>> {
     let names = Vec::from_iter(iterate_fields(&rows.first()?.document).map(|field| field.name()));
     let mut suffixes = vec![":string"; names.len()];
     let mut body = csv::Writer::from_writer(Vec::new());
@@ -45,7 +45,10 @@ pub(super) fn encode_csv(rows: &[Row]) -> Option<Vec<u8>> {
     };
     let (mut expected, mut is_equal) = (rows.iter().map(|row| row.document.as_str()), true);
     read_payload_rows(&options, &bytes, |row| {
-        is_equal &= row.document.is_ok_and(|document| Some(document) == expected.next());
+        is_equal &= row.document.is_ok_and(|document| {
+            Some(document) == expected.next()
+                && read_row_id(ENCODED_FORMAT, document, primary_key).is_ok()
+        });
     })
     .ok()?;
     (is_equal && expected.next().is_none()).then_some(bytes)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use calamine::Data;
 use lockstep_index::{parse_number_spelling, split_type_suffix};
 
-use super::sheet_cells::{SheetCells, format_cell, read_cells};
+use super::sheet_cells::{CodeColumns, SheetCells, format_cell, read_cells};
 
 /// What the CSV text of a sheet does not tell. Rows count from 1.
 #[derive(Default)]
@@ -25,8 +25,9 @@ pub(super) struct SheetLayout {
     pub rejects_header: Vec<u8>,
     /// For each rejected row with text that the rejects file escapes, how to import that text.
     pub escape_notes: BTreeMap<u32, String>,
-    /// The columns in which every format that can be a digit mask is applied.
-    pub code_columns: BTreeSet<u32>,
+    pub code_columns: CodeColumns,
+    /// [`SheetCells::padded_ids`].
+    pub padded_ids: BTreeMap<u32, String>,
     /// [`SheetCells::formatted_columns`], each with its header cell.
     formatted_columns: Vec<(u32, String, Option<String>)>,
 }
@@ -43,28 +44,28 @@ pub(super) struct SheetRejects {
 }
 
 impl SheetLayout {
-    /// Returns the columns whose formats belong to their values: the primary key, which is never an
-    /// amount, and ambiguous ones of type `:string`. Fails for an ambiguous column without a type.
+    /// Returns the columns whose formats belong to their values. Fails for an ambiguous column
+    /// without a type.
     pub fn find_code_columns(
         &self,
         primary_key: &str,
         renamed_columns: &BTreeMap<String, String>,
-    ) -> Result<BTreeSet<u32>> {
-        let mut code_columns = BTreeSet::new();
+    ) -> Result<CodeColumns> {
+        let mut code_columns = CodeColumns::default();
         for (column, label, ambiguous_cell) in &self.formatted_columns {
             let (name, header_suffix) = split_type_suffix(label.trim());
             let (attribute, suffix) =
                 split_type_suffix(renamed_columns.get(name).map_or(name, String::as_str));
             match (if suffix.is_empty() { header_suffix } else { suffix }, ambiguous_cell) {
                 (":number" | ":boolean", _) => {}
-                _ if attribute == primary_key => drop(code_columns.insert(*column)),
-                (_, None) => {}
+                _ if attribute == primary_key => code_columns.key_column = Some(*column),
+                ("", None) => {}
                 ("", Some(description)) => bail!(
                     "nothing was imported, because {description}, which can be an amount or a code; \
                      pass --map '{name}={attribute}:number' for the number, or --map \
                      '{name}={attribute}:string' for the shown text"
                 ),
-                _ => drop(code_columns.insert(*column)),
+                _ => drop(code_columns.string_columns.insert(*column)),
             }
         }
         Ok(code_columns)
@@ -161,10 +162,10 @@ fn prepare_rejected_cells(
 pub(super) fn convert_sheet_to_csv(
     workbook: Bytes,
     name: Option<String>,
-    code_columns: BTreeSet<u32>,
+    code_columns: CodeColumns,
     rejects: &SheetRejects,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { mut rows, row_errors, formatted_columns, mut padded_decimals } =
+    let SheetCells { mut rows, row_errors, formatted_columns, mut padded_decimals, padded_ids } =
         read_cells(&workbook, name.as_deref(), &code_columns)?;
     let formatted_columns =
         Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
@@ -208,5 +209,6 @@ pub(super) fn convert_sheet_to_csv(
         writer.write_record(record)?;
     }
     layout.row_errors = row_errors.into_iter().map(|(row, cause)| (row + 1, cause)).collect();
+    layout.padded_ids = padded_ids.into_iter().map(|(row, digits)| (row + 1, digits)).collect();
     Ok((writer.into_inner()?, layout))
 }
