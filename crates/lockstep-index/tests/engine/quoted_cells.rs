@@ -241,11 +241,17 @@ fn a_stray_quote_joins_no_rows_around_a_padded_cell() {
             assert_refused(&format!("id,name,brand,price\n{rows}"), "probably not closed", 2);
         }
     }
+    for (first_price, last_price) in [(" ", "5"), (" CHF (3.50)", ""), (" POA", " $12.50 ")] {
+        let payload = format!("id,name,price\nA,\"Hose,{first_price}\nB,Pipe 3/4\",{last_price}\n");
+        assert_refused(&payload, "probably not closed", 2);
+    }
 }
 
 #[test]
 fn spaces_around_the_delimiters_of_prose_are_no_padding() {
     for payload in [
+        "id,text,price\nA,\"Pad, front\nSizes 8,10\", $12.50 \n",
+        "text,id,price\n\"Pad, front, black\nsize 10\",A, $12.50 \n",
         "id|price|text\nA| 1.50 |\"Pad\nred | green | blue | size 10\"\n",
         "id,text,price\nA,\"Golf, 2019 \nPolo, 2021 \", $12.50 \n",
     ] {

@@ -141,12 +141,10 @@ impl RowParser {
                 .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
                 .count()
         };
-        let count_with_padding = |line: &[u8]| {
-            let parts = line.split(|&byte| byte == self.delimiter).skip(1);
-            parts
-                .filter(|part| part.starts_with(b" ") == self.skips_space || is_padded(part))
-                .count()
-        };
+        let count_all_delimiters = |line: &[u8]| memchr::memchr_iter(self.delimiter, line).count();
+        let has_padded_cell = self
+            .iterate_cell_bytes()
+            .any(|cell| is_padded(cell) && memchr::memchr2(b'\r', b'\n', cell).is_none());
         let is_version_3 = self.rules == CsvRules::Version3;
         for (column, cell) in self.iterate_cell_bytes().enumerate() {
             if is_version_3 && self.is_between_ditto_marks(column, cell) {
@@ -164,11 +162,10 @@ impl RowParser {
                     && inner.iter().all(|line| count_delimiters(line) == last_column)
                     && count_delimiters(last) == column
             };
-            // A padded cell cannot begin with a stray quote, so that column has no padding.
-            let ends_in_prose = memchr::memrchr(self.delimiter, last)
-                .is_some_and(|offset| count_delimiters(&last[offset..]) == 0);
             if (are_rows(&count_delimiters)
-                || (is_version_3 && !ends_in_prose && are_rows(&count_with_padding)))
+                || (is_version_3
+                    && are_rows(&count_all_delimiters)
+                    && self.are_spaces_padding(&lines, has_padded_cell)))
                 && (!inner.is_empty() || ends_with_size(last))
             {
                 return reject(format!(
@@ -180,6 +177,25 @@ impl RowParser {
             }
         }
         Ok(())
+    }
+
+    /// Whether the spaces after the delimiters in the `lines` of a cell are padding, and not prose.
+    /// The less its last line looks like a row, the more padded cells that takes.
+    fn are_spaces_padding(&self, lines: &[&[u8]], has_padded_cell: bool) -> bool {
+        let encloses_padded_cell = lines
+            .iter()
+            .any(|line| line.split(|&byte| byte == self.delimiter).skip(1).any(is_padded));
+        let last_line = lines[lines.len() - 1];
+        let Some(offset) = memchr::memrchr(self.delimiter, last_line) else {
+            return encloses_padded_cell && has_padded_cell;
+        };
+        match (last_line[..offset].last(), last_line.get(offset + 1)) {
+            // A padded cell cannot begin with a stray quote, so that column has no padding.
+            (_, next_byte) if (next_byte == Some(&b' ')) != self.skips_space => false,
+            // As in `Sizes 8,10`.
+            (Some(b'0'..=b'9'), Some(b'0'..=b'9')) => encloses_padded_cell,
+            _ => encloses_padded_cell || has_padded_cell,
+        }
     }
 
     /// Whether the quotes around `cell` are each a whole cell in `column` of a row. The first row may
@@ -226,8 +242,8 @@ impl RowParser {
 /// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
 /// negative amount has a parenthesis in place of the last one.
 fn is_padded(text: &[u8]) -> bool {
-    matches!(text, [b' ', .., b' '])
-        || (matches!(text, [b' ', .., b')']) && !text.iter().any(u8::is_ascii_alphabetic))
+    matches!(text, [b' '] | [b' ', .., b' '])
+        || (matches!(text, [b' ', .., b')']) && !text.iter().any(u8::is_ascii_lowercase))
 }
 
 /// Whether a quote after `text` would be an inch mark.
