@@ -15,6 +15,8 @@ tester's script then succeeded. A feed that gets further ahead of its validation
 
 **Cost.** Up to 256 MiB of the memory budget for each chunked upload.
 
-**Open.** A feed that gets over 256 MiB ahead: `the_end_of_a_chunked_body_above_256_mib_is_noticed` is expected
-to fail. Reading up to `--max-payload-bytes` ahead would let one upload take the memory budget from all other
-requests. Reading in bursts makes the delay rarer and longer by the same factor. Neither was built.
+**Second round.** A feed that got over 256 MiB ahead could still be refused. The buffer now grows to 1 GiB, the default
+of `--max-payload-bytes`, but beyond 256 MiB only while half of the memory budget is free. Without that condition one
+upload could take the budget from all other requests. A node with less free memory can still refuse such a feed.
+The tests are `the_end_of_a_chunked_body_above_256_mib_is_noticed` and
+`a_large_buffer_leaves_half_of_the_memory_budget_free`. Spilling to disk would write each feed twice, and was not built.

@@ -22,7 +22,9 @@ use crate::client_socket::ClientSocket;
 /// More than Linux buffers by default on both ends of a connection together.
 const MAX_READ_AHEAD_BYTES: u32 = 16 << 20;
 /// The limit for a body of unknown length, any chunk of which may be the last.
-const MAX_CHUNKED_READ_AHEAD_BYTES: u32 = 256 << 20;
+const MAX_CHUNKED_READ_AHEAD_BYTES: u32 = 1 << 30;
+/// A larger buffer grows only while half of the memory budget stays free for other work.
+const LARGE_READ_AHEAD_BYTES: u32 = 256 << 20;
 /// A short chunk keeps a read buffer of about this size allocated.
 const MIN_CHUNK_BYTES: u32 = 8 << 10;
 
@@ -73,6 +75,13 @@ impl ReadAhead {
             }
             let size_bytes = (size_bytes as u32).max(MIN_CHUNK_BYTES);
             let may_be_near_end = remaining_bytes.unwrap_or(0) <= MAX_READ_AHEAD_BYTES.into();
+            let buffered_bytes = max_bytes - capacity.available_permits() as u32;
+            let may_grow = buffered_bytes < LARGE_READ_AHEAD_BYTES
+                || self.memory_budget.get_reserved_bytes() < self.memory_budget.limit_bytes() / 2;
+            if !may_grow {
+                // Waits until the reader has taken as much as this chunk adds.
+                drop(capacity.acquire_many(max_bytes - buffered_bytes + size_bytes).await);
+            }
             let reservation = may_be_near_end
                 .then(|| self.memory_budget.try_reserve(size_bytes.into()))
                 .flatten();
@@ -108,22 +117,34 @@ mod tests {
         assert_end_is_noticed(25);
     }
 
-    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
     #[tokio::test]
-    #[should_panic(expected = "the last byte is unnoticed")]
     async fn the_end_of_a_chunked_body_above_256_mib_is_noticed() {
         assert_end_is_noticed(65);
+        assert_end_is_noticed(256);
+    }
+
+    #[tokio::test]
+    async fn a_large_buffer_leaves_half_of_the_memory_budget_free() {
+        assert_eq!(read_chunks_ahead(256, 1 << 30), (false, 512 << 20));
+        assert_eq!(read_chunks_ahead(256, 300 << 20), (false, 256 << 20));
     }
 
     fn assert_end_is_noticed(chunk_count: usize) {
+        let (is_noticed, _) = read_chunks_ahead(chunk_count, MemoryBudget::DEFAULT_LIMIT_BYTES);
+        assert!(is_noticed, "the last byte is unnoticed");
+    }
+
+    /// Returns whether the last byte is noticed before any chunk is taken, and the reserved bytes.
+    fn read_chunks_ahead(chunk_count: usize, limit_bytes: u64) -> (bool, u64) {
         let (last_byte_time, receiver) = watch::channel(None);
-        let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(1 << 30));
+        let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(limit_bytes));
         let chunk = Bytes::from(vec![b' '; 4 << 20]);
         let frames =
             futures::stream::iter((0..chunk_count).map(|_| Ok(Frame::data(chunk.clone()))));
         let (sender, _chunks) = mpsc::unbounded();
-        let read_ahead = ReadAhead { socket, memory_budget, last_byte_time };
-        read_ahead.receive_chunks(StreamBody::new(frames), sender).now_or_never();
-        assert!(receiver.borrow().is_some(), "the last byte is unnoticed");
+        let read_ahead = ReadAhead { socket, memory_budget: memory_budget.clone(), last_byte_time };
+        tokio::task::unconstrained(read_ahead.receive_chunks(StreamBody::new(frames), sender))
+            .now_or_never();
+        (receiver.borrow().is_some(), memory_budget.get_reserved_bytes())
     }
 }
