@@ -48,4 +48,23 @@ changes that were 100 ms apart waited 1.8 s for an election, and could not pass 
 applies only for 30 s after two clock samples of a submitter have shown a drift above 0.2%. Test:
 `writes_of_two_nodes_keep_their_order_through_a_long_election`.
 
-The remaining shift has the expected failure `unlisted_writes_keep_their_order_under_clock_drift`.
+## Fourth round
+
+**Cause.** Drift still swapped writes that were neither acknowledged nor listed. Their arrival was converted to the
+leader's clock at equal rates, over their age and that of the last sample.
+
+**Fix.** A node keeps 30 s of samples of each voter (`clock/drift.rs`), and takes strict bounds from those nearest to
+the arrival. While they show a drift from the leader, the leader uses only strict bounds. A write's first attempt runs
+beside a new sample, unless one is at most 20 ms older than the write. If that sample reveals a drift, the write is
+withdrawn instead of confirmed. Under a known drift the sample comes first, which keeps the bounds narrow.
+
+**Failed attempts.** Waiting a full second for the sample let the writes of a node with a round trip of 1.5 s expire, so
+the confirmation waits at most 100 ms. Four of 3,000 seeds then showed writes that were older than their node's first
+sample of the leader, after a restart of either. Such a write now assumes a drift if the wall clocks differ by over
+10 ms plus the round trip.
+
+**Test.** `unlisted_writes_keep_their_order_under_clock_drift`, `drift_that_begins_during_a_partition_hides_no_later_write`,
+`drift_before_the_first_clock_sample_hides_no_later_write` and `steady_drift_refuses_no_consecutive_writes`.
+
+**Cost.** Up to 50 more small messages a second from each node that receives writes. Under drift, one more round trip
+for a write, and 503 for the writes that are on their way when it is detected.

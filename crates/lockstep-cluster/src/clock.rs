@@ -3,6 +3,8 @@
 //! Every node samples the clocks of the voters and extrapolates each sample on its own boot clock.
 //! The cluster time is the median. The samples also tell how long a request took to reach the leader.
 
+mod drift;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use self::drift::SampleHistory;
 use crate::consensus::{ClusterView, Consensus};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -71,8 +74,8 @@ struct PreciseSample {
 impl PreciseSample {
     /// Whether the `later` sample shows that the rates of the two clocks differ.
     fn shows_drift(&self, later: &Self) -> bool {
-        let elapsed = later.received_at - self.received_at;
-        let margin = elapsed / NORMAL_RATE_ERROR_DIVISOR;
+        let elapsed = later.received_at.saturating_sub(self.received_at);
+        let margin = elapsed.max(SAMPLE_INTERVAL) / NORMAL_RATE_ERROR_DIVISOR;
         self.read_at.measure_interval(later.read_at).is_some_and(|interval| {
             interval > elapsed + self.round_trip + margin
                 || interval + later.round_trip + margin < elapsed
@@ -118,8 +121,9 @@ pub(crate) struct ClusterClock {
     /// The wall times that recent samples predicted when they were replaced, with the local boot
     /// time of that. They show a clock that has since been corrected.
     replaced_samples: Mutex<VecDeque<(TimestampMicros, Duration)>>,
-    /// The boot time of the last sample that showed a drift.
-    drifted_at: Mutex<Option<Duration>>,
+    histories: Mutex<BTreeMap<NodeId, SampleHistory>>,
+    /// Lets concurrent writes share one sample of the leader.
+    refresh_lock: tokio::sync::Mutex<()>,
     /// A recent timestamp of the log. It is a copy, because callers hold the lock of the task state.
     logged_time: AtomicU64,
     /// An earlier cluster time with its local boot time, possibly from an earlier process.
@@ -138,7 +142,8 @@ impl ClusterClock {
             samples,
             precise_samples,
             replaced_samples: Mutex::default(),
-            drifted_at: Mutex::default(),
+            histories: Mutex::default(),
+            refresh_lock: Default::default(),
             logged_time,
             known_time: Mutex::default(),
         });
@@ -288,17 +293,12 @@ impl ClusterClock {
             let lower_bound = self.build_timestamp(boot_time);
             return Some(LeaderTimeEstimate { lower_bound, max_error: Duration::ZERO });
         }
-        Some(self.precise_samples.lock().get(&view.leader_id?)?.bound_time(boot_time))
+        self.histories.lock().get(&view.leader_id?)?.bound_time(boot_time)
     }
 
     /// The boot time that `timestamp` names, or `None` if it refers to another process.
     pub fn resolve_timestamp(&self, timestamp: BootTimestamp) -> Option<Duration> {
         (timestamp.process_id == self.process_id).then_some(timestamp.boot_time)
-    }
-
-    /// Whether recent samples show that the rate of a voter's clock differs from this node's.
-    pub fn has_drift(&self, now: Duration) -> bool {
-        self.drifted_at.lock().is_some_and(|time| now < time + MAX_STAMP_SAMPLE_AGE)
     }
 
     pub fn get_process_id(&self) -> u64 {
@@ -379,12 +379,11 @@ impl ClusterClock {
         }
         let sample =
             PreciseSample { estimate, read_at: reading.timestamp, received_at, round_trip };
+        let wall_clock_offset = Duration::from_micros(wall_time.abs_diff(reading.wall_time));
+        self.histories.lock().entry(id).or_default().add_sample(sample, wall_clock_offset);
         let mut precise_samples = self.precise_samples.lock();
-        if precise_samples.get(&id).is_some_and(|old| old.shows_drift(&sample)) {
-            *self.drifted_at.lock() = Some(received_at);
-        }
         if precise_samples.get(&id).is_none_or(|old| {
-            let max_drift = (received_at - old.received_at) / CLOCK_RATE_ERROR_DIVISOR;
+            let max_drift = received_at.saturating_sub(old.received_at) / CLOCK_RATE_ERROR_DIVISOR;
             old.estimate.lower_bound.process_id != reading.timestamp.process_id
                 || round_trip <= old.round_trip + max_drift
         }) {

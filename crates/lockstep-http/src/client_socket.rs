@@ -3,11 +3,8 @@
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use hyper::header::TRANSFER_ENCODING;
-use hyper::http::request::Parts;
 use lockstep_cluster::ClientConnection;
 
 use crate::connections::ConnectionState;
@@ -21,9 +18,6 @@ const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
 /// The node may have been paused during a longer request, so those pipelined behind it have waited too.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
-
-/// The end of a chunked body without trailers.
-const CHUNKED_BODY_END: &[u8] = b"\r\n0\r\n\r\n";
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClientSocket {
@@ -87,21 +81,11 @@ impl ClientSocket {
 /// The connection of one write.
 pub(crate) struct WriteConnection {
     state: Arc<ConnectionState>,
-    /// The size of the head and the body. `None` for a chunked body.
-    request_bytes: Option<u64>,
 }
 
 impl WriteConnection {
-    pub(crate) fn new(state: Arc<ConnectionState>, head: &Parts, body_bytes: u64) -> Self {
-        let header_sizes = (head.headers.iter())
-            .map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
-        let head_bytes = format!("{} {} HTTP/1.1\r\n\r\n", head.method, head.uri).len()
-            + header_sizes.sum::<usize>();
-        let is_chunked = head.headers.contains_key(TRANSFER_ENCODING);
-        Self {
-            state,
-            request_bytes: (!is_chunked).then(|| body_bytes.saturating_add(head_bytes as u64)),
-        }
+    pub(crate) fn new(state: Arc<ConnectionState>) -> Self {
+        Self { state }
     }
 }
 
@@ -117,12 +101,19 @@ impl ClientConnection for WriteConnection {
     }
 
     fn has_later_bytes(&self) -> bool {
-        let ConnectionState { read_bytes, read_suffix, .. } = &*self.state;
-        match self.request_bytes {
-            Some(request_bytes) => read_bytes.load(Ordering::Relaxed) > request_bytes,
-            None => !read_suffix.load(Ordering::Relaxed).to_be_bytes().ends_with(CHUNKED_BODY_END),
-        }
+        has_unread_bytes(self.state.socket) || self.state.boundaries.lock().has_later_bytes()
     }
+
+    fn get_time_since_response(&self) -> Option<Duration> {
+        self.state.client_socket.lock().responded_at.map(|time| time.elapsed())
+    }
+}
+
+fn has_unread_bytes(socket: RawFd) -> bool {
+    let mut unread_bytes: libc::c_int = 0;
+    // SAFETY: `FIONREAD` writes one `c_int`, and fails for an invalid descriptor.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut unread_bytes) };
+    unread_bytes > 0
 }
 
 #[derive(Default)]
@@ -163,11 +154,10 @@ mod tests {
     /// Whether `later_bytes` are detected behind a chunked body, in reads of `read_size` bytes.
     fn detect_later_bytes(later_bytes: &str, read_size: usize) -> bool {
         let (entry, _) = crate::connections::ConnectionTable::default().add_connection(-1);
-        let bytes = format!("2\r\n[]\r\n0\r\n\r\n{later_bytes}").into_bytes();
+        let head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+        let bytes = format!("{head}2\r\n[]\r\n0\r\n\r\n{later_bytes}").into_bytes();
         bytes.chunks(read_size).for_each(|bytes| entry.state.record_read(bytes));
-        let request = hyper::Request::builder().header(TRANSFER_ENCODING, "chunked").body(());
-        let (head, ()) = request.unwrap().into_parts();
-        WriteConnection::new(entry.state.clone(), &head, 0).has_later_bytes()
+        WriteConnection::new(entry.state.clone()).has_later_bytes()
     }
 
     #[test]
@@ -178,12 +168,21 @@ mod tests {
         }
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "the later request is undetected")]
     fn a_chunked_request_behind_a_chunked_body_is_detected() {
         let request = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n";
         assert!(detect_later_bytes(request, 1000), "the later request is undetected");
+    }
+
+    #[test]
+    fn a_request_that_is_still_in_the_socket_is_detected() {
+        let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
+        let table = crate::connections::ConnectionTable::default();
+        let (entry, _) = table.add_connection(server.as_raw_fd());
+        let connection = WriteConnection::new(entry.state.clone());
+        assert!(!connection.has_later_bytes());
+        client.write_all(b"GET").unwrap();
+        assert!(connection.has_later_bytes());
     }
 
     #[test]

@@ -2,7 +2,6 @@
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{AbortHandle, AbortRegistration};
@@ -11,6 +10,7 @@ use slab::Slab;
 use tokio::time::Instant;
 
 use crate::client_socket::ClientSocket;
+use crate::request_boundaries::RequestBoundaries;
 
 /// How long a new connection may take to send its first request before it can be evicted.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
@@ -36,10 +36,7 @@ enum Activity {
 pub(crate) struct ConnectionState {
     pub socket: RawFd,
     pub client_socket: Mutex<ClientSocket>,
-    /// The plaintext bytes that were read since the last response.
-    pub read_bytes: AtomicU64,
-    /// The last 8 plaintext bytes that were read, in big-endian order.
-    pub read_suffix: AtomicU64,
+    pub boundaries: Mutex<RequestBoundaries>,
     activity: Mutex<Activity>,
     abort_handle: AbortHandle,
 }
@@ -49,11 +46,7 @@ pub(crate) struct BusyGuard(Arc<ConnectionState>);
 
 impl ConnectionState {
     pub(crate) fn record_read(&self, bytes: &[u8]) {
-        self.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let last_bytes = &bytes[bytes.len().saturating_sub(size_of::<u64>())..];
-        let suffix = self.read_suffix.load(Ordering::Relaxed);
-        let suffix = last_bytes.iter().fold(suffix, |suffix, &byte| suffix << 8 | u64::from(byte));
-        self.read_suffix.store(suffix, Ordering::Relaxed);
+        self.boundaries.lock().record_read(bytes);
     }
 
     pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {
@@ -102,8 +95,7 @@ impl ConnectionTable {
         let state = Arc::new(ConnectionState {
             socket,
             client_socket: ClientSocket::new(socket).into(),
-            read_bytes: AtomicU64::new(0),
-            read_suffix: AtomicU64::new(0),
+            boundaries: Mutex::default(),
             activity,
             abort_handle,
         });

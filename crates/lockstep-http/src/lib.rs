@@ -16,6 +16,7 @@ mod openapi;
 mod parameters;
 mod read;
 mod request;
+mod request_boundaries;
 mod response;
 mod routes;
 mod search_log;

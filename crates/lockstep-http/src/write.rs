@@ -85,7 +85,7 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
         connection: request
             .connection
             .clone()
-            .map(|state| Arc::new(WriteConnection::new(state, &request.head, declared_bytes)) as _),
+            .map(|state| Arc::new(WriteConnection::new(state)) as _),
         declared_bytes,
         last_byte_time: request
             .body

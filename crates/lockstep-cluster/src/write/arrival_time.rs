@@ -15,9 +15,6 @@ pub(super) const ARRIVAL_ORDER_VERSION: u32 = 3;
 /// being registered after the other.
 pub(super) const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Up to this age of a write, the rates of two clocks are taken to be equal.
-const MAX_EXACT_AGE: Duration = Duration::from_secs(1);
-
 /// An arrival time as one attempt states it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct ArrivalStamp {
@@ -51,13 +48,12 @@ pub(super) struct RetryDelay {
 }
 
 /// The bounds of an arrival time on the leader's boot clock. `earliest` and `latest` are narrow, and
-/// assume correct clocks. The strict bounds hold for every tolerated clock.
+/// assume equal rates unless the submitter has measured a drift. The strict bounds hold for every
+/// tolerated clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ArrivalTime {
     /// `None` if the submitter knows only bounds.
     local_time: Option<BootTimestamp>,
-    /// How far the rate of the submitter's clock may have moved the bounds, if the write is old.
-    max_drift: Duration,
     pub earliest: Duration,
     pub latest: Duration,
     strict_earliest: Duration,
@@ -73,23 +69,25 @@ impl ArrivalStamp {
         let bounds = self.strict_bounds?;
         let strict_earliest = clock.resolve_timestamp(bounds.lower_bound)?;
         let max_drift = add_drift_margin(self.age) - self.age;
-        let mut earliest = earliest_sent_at.saturating_sub(self.age);
+        let strict_latest =
+            (strict_earliest + bounds.max_error).min(now.saturating_sub(self.age - max_drift));
+        let (mut earliest, latest) = match self.has_drift {
+            true => (strict_earliest, strict_latest),
+            false => (
+                earliest_sent_at.saturating_sub(self.age),
+                now.min(earliest_sent_at + max_error).saturating_sub(self.age),
+            ),
+        };
         if self.was_reserved {
             // No write that was sent after the reservation was listed is concurrent with this one.
             earliest = earliest.min(strict_earliest.saturating_sub(MAX_CONCURRENT_INTERVAL));
         }
         let time = ArrivalTime {
             local_time: self.max_age_error.is_zero().then_some(self.local_time),
-            max_drift: if self.has_drift && self.age > MAX_EXACT_AGE {
-                max_drift
-            } else {
-                Duration::ZERO
-            },
             earliest: earliest.saturating_sub(self.max_age_error),
-            latest: now.min(earliest_sent_at + max_error).saturating_sub(self.age),
+            latest,
             strict_earliest: strict_earliest.saturating_sub(self.max_age_error),
-            strict_latest: (strict_earliest + bounds.max_error)
-                .min(now.saturating_sub(self.age - max_drift)),
+            strict_latest,
             was_reserved: self.was_reserved,
         };
         Some(self.retry_delay.map_or(time, |delay| time.subtract_delay(delay)))
@@ -137,7 +135,7 @@ impl ArrivalTime {
         match self.measure_interval(other) {
             Some(interval) => !interval.is_zero(),
             None => {
-                self.latest + self.max_drift + other.max_drift < other.earliest
+                self.latest < other.earliest
                     && listed_at
                         .is_none_or(|time| self.strict_latest < time.max(other.strict_earliest))
             }

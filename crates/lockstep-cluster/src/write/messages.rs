@@ -137,6 +137,12 @@ pub(super) fn build_slow_submitter_error() -> ApiError {
     ApiError::new(ErrorCode::NoQuorum, message)
 }
 
+pub(super) fn build_clock_drift_error() -> ApiError {
+    let message = "The write was not registered, because the clocks of its node and of the leader \
+                   have begun to drift apart, so its position among other writes is unknown. Retry it.";
+    ApiError::new(ErrorCode::NoQuorum, message)
+}
+
 pub(super) fn build_abandoned_error() -> ApiError {
     let message = "The write was not registered, because its client has disconnected or may have \
                    timed out: it waited for over 2 s in a paused node or in the network.";

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::maybe_done;
 use futures::stream::BoxStream;
 use lockstep_payload::UploadDescriptor;
 use lockstep_runtime::Lane;
@@ -21,8 +22,13 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::arrival_time::{ARRIVAL_ORDER_VERSION, ArrivalStamp, RetryDelay};
-use super::messages::{Intent, Submission, WriteStatus, build_abandoned_error, get_poll_interval};
+use super::arrival_time::{
+    ARRIVAL_ORDER_VERSION, ArrivalStamp, MAX_CONCURRENT_INTERVAL, RetryDelay,
+};
+use super::messages::{
+    Intent, Submission, WriteStatus, build_abandoned_error, build_clock_drift_error,
+    get_poll_interval,
+};
 use super::registrar::Registrar;
 use super::staging_monitor::{StagingMonitor, StalledUploads};
 use super::submitter_monitor::generate_request_id;
@@ -30,6 +36,9 @@ use crate::clock::BootTimestamp;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
+
+/// How long the confirmation of a write waits for a sample of the leader's clock.
+const CLOCK_SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A client's write, without its body.
 #[derive(Clone, Debug)]
@@ -78,6 +87,11 @@ pub trait ClientConnection: std::fmt::Debug + Send + Sync {
 
     /// Whether the arrival time of the completely received request may be that of later bytes.
     fn has_later_bytes(&self) -> bool;
+
+    /// The time since the connection's previous response, before which no request arrives.
+    fn get_time_since_response(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// Tells whether a client may have given up. Its write is then refused, unless it is already in the
@@ -118,6 +132,9 @@ pub(super) struct SubmitTask {
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
+    /// The last leader process for which a stamp assumed equal clock rates.
+    #[serde(skip)]
+    equal_rate_process_id: Arc<Mutex<Option<u64>>>,
 }
 
 impl LeaderRequest for SubmitTask {
@@ -145,9 +162,14 @@ impl LeaderRequest for SubmitTask {
             strict_bounds: clock.bound_leader_time_strictly(view, time),
             was_reserved: self.was_reserved,
             max_age_error: self.max_age_error,
-            has_drift: clock.has_drift(boot_time),
+            has_drift: clock.has_drift(view, time),
             retry_delay: self.retry_delay,
         });
+        if let Some(ArrivalStamp { has_drift: false, sent_at: Some(time), .. }) =
+            self.submission.arrival_stamp
+        {
+            *self.equal_rate_process_id.lock() = Some(time.lower_bound.process_id);
+        }
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
 
@@ -217,14 +239,19 @@ impl SubmitTask {
             max_age_error: Duration::ZERO,
             retry_delay: None,
             first_attempt: Arc::default(),
+            equal_rate_process_id: Arc::default(),
         })
     }
 
     fn set_last_byte_time(&mut self, writer: &Writer, last_byte_at: Option<Duration>) {
         self.last_byte_at = last_byte_at;
         if let Some((time, connection)) = last_byte_at.zip(self.client.connection.as_ref()) {
-            let duration = writer.registrar.pauses.get_max_unread_duration(time);
-            if !duration.is_zero() && connection.has_later_bytes() {
+            let mut duration = writer.registrar.pauses.get_max_unread_duration(time);
+            if let Some(elapsed) = connection.get_time_since_response() {
+                let now = writer.node.runtime.clock.get_boot_time();
+                duration = duration.min((time + elapsed).saturating_sub(now));
+            }
+            if duration > MAX_CONCURRENT_INTERVAL && connection.has_later_bytes() {
                 self.max_age_error = duration;
             }
         }
@@ -234,6 +261,48 @@ impl SubmitTask {
         self.client.connection.as_ref().is_some_and(|connection| connection.is_closed())
             || self.client.is_disconnected.load(Ordering::Relaxed)
             || writer.registrar.pauses.has_paused_since(self.arrived_at)
+            || self.has_invalid_stamp(writer)
+    }
+
+    /// Whether the leader may have positioned the write by a stamp that a later sample has refuted.
+    fn has_invalid_stamp(&self, writer: &Writer) -> bool {
+        let context = &writer.node.replica.context;
+        let view = context.consensus.get_view();
+        self.last_byte_at.is_some_and(|time| context.clock.has_drift(&view, time))
+            && (context.clock.estimate_leader_time(&view))
+                .is_some_and(|time| *self.equal_rate_process_id.lock() == Some(time.process_id))
+    }
+
+    /// Awaits `attempt`, and a clock sample that shows any drift until the write's arrival. The two
+    /// run concurrently, unless a known drift makes the stamp's precision depend on the sample.
+    async fn await_attempt_and_sample(
+        &self,
+        writer: &Writer,
+        attempt: impl Future<Output = Result<WriteStatus, ApiError>>,
+    ) -> Result<WriteStatus, ApiError> {
+        let context = &writer.node.replica.context;
+        let Some(time) = self.last_byte_at.filter(|_| !self.submission.is_queued) else {
+            return attempt.await;
+        };
+        if context.clock.has_drift(&context.consensus.get_view(), time) {
+            context.clock.refresh_leader_sample(time).await;
+        }
+        let mut attempt = pin!(attempt);
+        let mut sample = pin!(maybe_done(context.clock.refresh_leader_sample(time)));
+        let result = tokio::select! {
+            biased;
+            result = &mut attempt => result,
+            () = &mut sample => attempt.await,
+        };
+        if let Ok(WriteStatus::Positioned(_) | WriteStatus::Queued) = result {
+            let finish_sample = async {
+                sample.await;
+                // The leader may have been unreachable when the attempt began.
+                context.clock.refresh_leader_sample(time).await;
+            };
+            timeout(CLOCK_SAMPLE_TIMEOUT, finish_sample).await.unwrap_or_default();
+        }
+        result
     }
 
     /// Repeats the submission for as long as the leader answers `Queued`.
@@ -252,7 +321,12 @@ impl SubmitTask {
             let mut request = self.clone();
             request.submission.is_heartbeat = is_heartbeat;
             request.submission.upload.take_if(|_| is_heartbeat);
-            match node.leader_calls.call_leader(writer, request, node.config.write_timeout).await {
+            let attempt = node.leader_calls.call_leader(writer, request, node.config.write_timeout);
+            let result = match is_heartbeat {
+                true => attempt.await,
+                false => self.await_attempt_and_sample(writer, attempt).await,
+            };
+            match result {
                 Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
                 Ok(WriteStatus::Duplicate(request_id)) => {
                     // The position is that of the original request.
@@ -282,8 +356,15 @@ impl SubmitTask {
         self.submission.intent = Intent::Register;
         loop {
             // `Held` may answer an earlier attempt of a write that was held.
-            if let WriteStatus::Registered(task) = self.wait_for_decision(writer).await? {
-                return Ok(task);
+            match self.wait_for_decision(writer).await {
+                Ok(WriteStatus::Registered(task)) => return Ok(task),
+                Ok(_) => {}
+                Err(error)
+                    if error == build_abandoned_error() && self.has_invalid_stamp(writer) =>
+                {
+                    return Err(build_clock_drift_error());
+                }
+                Err(error) => return Err(error),
             }
         }
     }
@@ -316,7 +397,8 @@ struct Reservation<'a> {
 impl Reservation<'_> {
     /// `task` must have the reservation's request id.
     fn transfer_position(&mut self, task: &mut SubmitTask) {
-        if let Some(SubmitTask { submission, .. }) = self.task.take() {
+        if let Some(SubmitTask { submission, equal_rate_process_id, .. }) = self.task.take() {
+            task.equal_rate_process_id = equal_rate_process_id;
             task.submission.is_queued = submission.is_queued;
             task.submission.is_confirmed = submission.is_confirmed;
         }

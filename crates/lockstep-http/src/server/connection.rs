@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -66,7 +65,7 @@ impl Connection {
             let response = match &self.entry {
                 Some(entry) => {
                     let response = handle_request(&self.api, &entry.state, request).await;
-                    entry.state.read_bytes.store(0, Ordering::Relaxed);
+                    entry.state.boundaries.lock().record_response();
                     response
                 }
                 None => build_error_response(api_error!(

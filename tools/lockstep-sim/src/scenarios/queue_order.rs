@@ -169,6 +169,31 @@ fn delayed_write_does_not_follow_a_later_change_of_the_version_attribute() {
     });
 }
 
+/// The wrong clock leaves the deletion's arrival too uncertain to pass the settings change.
+#[test]
+fn delayed_deletion_does_not_follow_a_later_settings_change_that_it_cannot_pass() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts[followers[0]].clock.set_error(0.0, 600_000);
+        let delay = Duration::from_millis(400);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        simulation.run_for_millis(10_000);
+        let deletion = simulation.send_deletion(followers[0]);
+        simulation.run_for_millis(60);
+        let index_uid = VALID_INDEX.into();
+        let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
+        let request = TaskRequest::new(TaskOperation::Index(operation));
+        let (request, body) = simulation.record_request(request, 1, SMALL_BYTES);
+        let body = futures::stream::once(async move {
+            tokio::time::sleep(delay * 5 / 4).await;
+            Ok(body.unwrap())
+        });
+        let settings = simulation.submit_stream(leader, request, Box::pin(body));
+        let uids = [deletion, settings].map(|write| simulation.wait_for_uid(&write));
+        assert!(matches!(uids, [Ok(1), Ok(2)] | [Err(ErrorCode::NoQuorum), Ok(1)]), "{uids:?}");
+    });
+}
+
 #[test]
 fn writes_of_two_nodes_keep_their_order_through_a_long_election() {
     run_scenario(|simulation, leader, followers| {
@@ -224,7 +249,6 @@ fn abandoned_write_leaves_the_queue_before_its_node_has_learned_of_the_listing()
 
 /// Both writes wait in their nodes for an election. The later one is on a fast clock.
 #[test]
-#[should_panic(expected = "the earlier write has reverted the later one")]
 fn unlisted_writes_keep_their_order_under_clock_drift() {
     run_scenario(|simulation, leader, followers| {
         simulation.crash_host(leader);
@@ -236,6 +260,58 @@ fn unlisted_writes_keep_their_order_under_clock_drift() {
         });
         let uids = writes.map(|write| simulation.wait_for_uid(&write));
         assert_ne!(uids, [Ok(2), Ok(1)], "the earlier write has reverted the later one");
+    });
+}
+
+/// No sample has shown the drift when the first attempt reaches the leader.
+#[test]
+fn drift_that_begins_during_a_partition_hides_no_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        for &follower in followers {
+            simulation.router.lock().blocked_links.insert((follower, leader));
+            simulation.set_clock_drift(follower, CLOCK_DRIFT);
+            simulation.run_for_millis(4000);
+            let arrived_at = simulation.now;
+            simulation.run_for_millis(100);
+            assert!(simulation.run_request(leader, create_request(), SMALL_BYTES).is_ok());
+            simulation.router.lock().blocked_links.clear();
+            let mut request = create_request();
+            request.client.request_age = simulation.now - arrived_at;
+            let delay = Duration::from_millis(150);
+            simulation.router.lock().link_delays.insert((follower, leader), delay);
+            let result = simulation.run_request(follower, request, SMALL_BYTES);
+            assert_eq!(result, Err(ErrorCode::NoQuorum));
+            simulation.router.lock().link_delays.clear();
+        }
+    });
+}
+
+/// The earlier write arrives before its node's first sample of the leader.
+#[test]
+fn drift_before_the_first_clock_sample_hides_no_later_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.kill_process(followers[0]);
+        simulation.set_clock_drift(followers[0], -CLOCK_DRIFT);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(150);
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.run_for_millis(3000);
+        simulation.start_hosts(&followers[..1]);
+        let mut request = create_request();
+        request.client.request_age = (simulation.now - arrived_at).mul_f64(1.0 - CLOCK_DRIFT);
+        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
+    });
+}
+
+#[test]
+fn steady_drift_refuses_no_consecutive_writes() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.set_clock_drift(followers[0], -CLOCK_DRIFT);
+        simulation.run_for_millis(3000);
+        for index in [leader, followers[0], followers[1], followers[0]].repeat(15) {
+            assert_eq!(simulation.run_request(index, create_request(), SMALL_BYTES).err(), None);
+        }
     });
 }
 
@@ -272,7 +348,6 @@ impl ClientConnection for PipelinedConnection {
 
 /// The earlier write arrives when the stall begins, and a pipelined request when it ends.
 #[test]
-#[should_panic(expected = "the earlier write has reverted the later one")]
 fn pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node() {
     run_scenario(|simulation, leader, followers| {
         for _ in 0..20 {

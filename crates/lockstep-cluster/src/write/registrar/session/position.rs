@@ -264,8 +264,17 @@ impl Session<'_> {
         else {
             return;
         };
+        // A settings change blocks no document write, although a later one must follow this write.
+        let follows_later_settings = position.scope == Scope::AnyDocuments
+            && self.entries[..offset].iter().any(|other| {
+                other.position.scope == Scope::Settings
+                    && other.position.shares_index(position)
+                    && work
+                        .arrival_time
+                        .is_some_and(|time| may_be_later(other.work.arrival_time, time))
+            });
         let payload = work.payload.map(|(payload, _)| payload);
-        if submission.upload.is_some() && payload.is_none() {
+        if follows_later_settings || submission.upload.is_some() && payload.is_none() {
             return;
         }
         let (scope, operation) = (position.scope, submission.get_index_operation().cloned());

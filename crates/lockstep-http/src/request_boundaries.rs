@@ -1,0 +1,141 @@
+//! Finds the ends of the requests in a connection's plaintext. hyper does not tell whether it has
+//! read past the current request. It closes a connection with invalid framing, so none is handled.
+
+/// Holds the name and the value of a `Content-Length` header.
+const MAX_LINE_PREFIX_BYTES: usize = 48;
+
+#[derive(Clone, Copy, Default)]
+enum Section {
+    #[default]
+    RequestLine,
+    /// `body_bytes` is `None` for a chunked body.
+    Headers {
+        body_bytes: Option<u64>,
+    },
+    Data {
+        remaining_bytes: u64,
+        is_chunk: bool,
+    },
+    ChunkSize,
+    Trailers,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestBoundaries {
+    section: Section,
+    /// The start of the current line, in lowercase and without whitespace.
+    line: Vec<u8>,
+    /// The requests that are completely read.
+    request_count: u64,
+    response_count: u64,
+    /// Whether any byte follows the last complete request.
+    has_partial_request: bool,
+}
+
+impl RequestBoundaries {
+    pub fn record_read(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            self.has_partial_request = true;
+            if let Section::Data { remaining_bytes, is_chunk } = self.section {
+                let length = remaining_bytes.min(bytes.len() as u64);
+                bytes = &bytes[length as usize..];
+                self.section = match remaining_bytes - length {
+                    0 if is_chunk => Section::ChunkSize,
+                    0 => self.finish_request(),
+                    remaining_bytes => Section::Data { remaining_bytes, is_chunk },
+                };
+                continue;
+            }
+            let line_end = memchr::memchr(b'\n', bytes);
+            let (text, rest) = bytes.split_at(line_end.map_or(bytes.len(), |index| index + 1));
+            let text = text.iter().filter(|byte| !byte.is_ascii_whitespace());
+            let free_bytes = MAX_LINE_PREFIX_BYTES - self.line.len();
+            self.line.extend(text.take(free_bytes).map(u8::to_ascii_lowercase));
+            if line_end.is_some() {
+                self.section = self.finish_line();
+                self.line.clear();
+            }
+            bytes = rest;
+        }
+    }
+
+    pub fn record_response(&mut self) {
+        self.response_count += 1;
+    }
+
+    /// Whether any byte follows the first request that has no response.
+    pub fn has_later_bytes(&self) -> bool {
+        self.request_count + u64::from(self.has_partial_request) > self.response_count + 1
+    }
+
+    /// Returns the next section.
+    fn finish_line(&mut self) -> Section {
+        match (self.section, self.line.is_empty()) {
+            (Section::RequestLine, false) => Section::Headers { body_bytes: Some(0) },
+            (Section::Headers { body_bytes }, false) => {
+                let length = self.line.strip_prefix(b"content-length:");
+                let body_bytes = body_bytes
+                    .filter(|_| !self.line.starts_with(b"transfer-encoding:"))
+                    .map(|bytes| length.map_or(bytes, |text| parse_leading_number(text, 10)));
+                Section::Headers { body_bytes }
+            }
+            (Section::Headers { body_bytes: Some(0) } | Section::Trailers, true) => {
+                self.finish_request()
+            }
+            (Section::Headers { body_bytes: Some(remaining_bytes) }, true) => {
+                Section::Data { remaining_bytes, is_chunk: false }
+            }
+            (Section::Headers { body_bytes: None }, true) => Section::ChunkSize,
+            (Section::ChunkSize, false) => match parse_leading_number(&self.line, 16) {
+                0 => Section::Trailers,
+                remaining_bytes => Section::Data { remaining_bytes, is_chunk: true },
+            },
+            (section, _) => section,
+        }
+    }
+
+    fn finish_request(&mut self) -> Section {
+        (self.request_count, self.has_partial_request) = (self.request_count + 1, false);
+        Section::RequestLine
+    }
+}
+
+fn parse_leading_number(text: &[u8], radix: u32) -> u64 {
+    let digits = text.iter().map_while(|byte| char::from(*byte).to_digit(radix));
+    digits.fold(0, |sum, digit| sum.saturating_mul(radix.into()).saturating_add(digit.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUESTS: [&str; 7] = [
+        "DELETE / HTTP/1.1\r\n\r\n",
+        "\r\nPUT / HTTP/1.1\nA:b\nCONTENT-LENGTH:2\n\n[]",
+        "PUT / HTTP/1.1\r\nContent-Length:    10 \r\nA:    b\r\n\r\nid\r\n0\r\n\r\n\n",
+        "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n[]\r\n0\r\n\r\n",
+        "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nA;a=1\r\nid\r\n0\r\n\r\n\n\r\n000;a\r\n\r\n",
+        "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n[]\r\n0\r\nChecksum: 1\r\n\r\n",
+        "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nContent-Length: 1\r\n\r\n0\r\n\r\n",
+    ];
+
+    #[test]
+    fn later_bytes_are_detected_exactly_for_every_framing() {
+        let pairs = REQUESTS.into_iter().flat_map(|first| REQUESTS.map(|second| (first, second)));
+        for (first, second) in pairs {
+            let bytes = [first, second].concat().into_bytes();
+            for read_size in 1..=bytes.len() {
+                let (mut boundaries, mut read_bytes) = (RequestBoundaries::default(), 0);
+                for chunk in bytes.chunks(read_size) {
+                    boundaries.record_read(chunk);
+                    read_bytes += chunk.len();
+                    assert_eq!(boundaries.has_later_bytes(), read_bytes > first.len(), "{first:?}");
+                }
+                boundaries.record_response();
+                assert!(!boundaries.has_later_bytes(), "{second:?}");
+                boundaries.record_read(b"G");
+                assert!(boundaries.has_later_bytes(), "{second:?}");
+            }
+        }
+    }
+}
