@@ -17,3 +17,18 @@ load, writes took 0.7 s at the median and at most 1.1 s, at 55 or more a second.
 
 **Cost and limit.** Payloads stay longer in the journal. If an absence outlasts its room, the disk must
 again create a file for each write, which bounds the rate of writes.
+
+## After a restart
+
+**Found by** a fixer's measurement. With one of three members down and 10 ms fsyncs, writes fell from about 115 to
+0-13 a second, 10 s after a restart of the other two.
+
+**Cause.** A restart loads every record of the journal, also those that had already moved, and all are due at once.
+The journal was then over half full, which lifted the limit of one move at a time.
+
+**Fix.** The limit always holds. A full journal only makes each new write create its own file, so the queue of the disk
+grows no longer than that of the clients. The same load kept 37 or more writes a second (one run, two restarts).
+
+**Test.** `retained_payloads_leave_a_nearly_full_journal_one_at_a_time`.
+
+**Cost.** During an absence, a disk with parallel fsyncs fills the journal sooner. Not measured.

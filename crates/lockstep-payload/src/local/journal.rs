@@ -184,11 +184,6 @@ impl Journal {
         self.slots.lock().record_counts.len()
     }
 
-    pub fn is_half_full(&self) -> bool {
-        let slots = self.slots.lock();
-        slots.record_counts.len() >= slots.free_indexes.len()
-    }
-
     /// Whether a slot is free, and large enough for `content`.
     pub fn has_room_for(&self, content: &VerifiedPayload) -> bool {
         HEADER_BYTES + get_bytes(content).len() <= SLOT_BYTES

@@ -296,12 +296,11 @@ impl PayloadFiles {
     pub async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
         loop {
             tokio::time::sleep(self.journal_residence).await;
+            if self.journal.get_content(id).is_none() {
+                return;
+            }
             // Each move takes two fsyncs, and a commit of the log queues behind all that are pending.
-            let _eviction_guard = match self.journal.get_content(id) {
-                None => return,
-                Some(_) if self.journal.is_half_full() => None,
-                Some(_) => Some(self.eviction_lock.lock().await),
-            };
+            let _eviction_guard = self.eviction_lock.lock().await;
             let lock = self.lock_file(id).await;
             let Some(content) = self.journal.get_content(id) else { return };
             let _permit = self.write_permits.acquire().await;

@@ -154,23 +154,43 @@ fn prepared_payload_is_released_while_it_is_retained() {
 }
 
 /// Concurrent moves would fill the queue of a disk that completes one fsync at a time.
+fn assert_sequential_moves(
+    simulation: &mut Simulation,
+    leader: usize,
+    followers: &[usize],
+    slot_count: usize,
+    write_interval_millis: u64,
+) {
+    simulation.hosts[followers[0]].config.payload.journal_slot_count = slot_count;
+    simulation.kill_process(followers[0]);
+    simulation.start_hosts(&followers[..1]);
+    simulation.wait_for_truncation();
+    simulation.kill_process(followers[1]);
+    for _ in 0..30 {
+        simulation.send_write(leader, super::SMALL_BODY_BYTES);
+        simulation.run_for_millis(write_interval_millis);
+    }
+    simulation.run_for_millis(5000);
+    *simulation.get_process(followers[0]).executor.max_job_millis.lock() = 200;
+    let count_files = |simulation: &crate::simulation::Simulation| {
+        let image = simulation.hosts[followers[0]].disk.lock_image();
+        image.list_files(crate::config::PAYLOAD_DIRECTORY).count()
+    };
+    simulation.wait_until(|simulation| count_files(simulation) > 0);
+    let duration = simulation.wait_until(|simulation| count_files(simulation) >= 30);
+    assert!(duration > Duration::from_secs(1), "30 moves took only {duration:?}");
+}
+
 #[test]
 fn retained_payloads_leave_the_journal_one_at_a_time() {
     super::run_cluster(3, |simulation, leader, followers| {
-        simulation.hosts[followers[0]].config.payload.journal_slot_count = 128;
-        simulation.kill_process(followers[0]);
-        simulation.start_hosts(&followers[..1]);
-        simulation.wait_for_truncation();
-        simulation.kill_process(followers[1]);
-        (0..30).for_each(|_| _ = simulation.send_write(leader, super::SMALL_BODY_BYTES));
-        simulation.run_for_millis(5000);
-        *simulation.get_process(followers[0]).executor.max_job_millis.lock() = 200;
-        let count_files = |simulation: &crate::simulation::Simulation| {
-            let image = simulation.hosts[followers[0]].disk.lock_image();
-            image.list_files(crate::config::PAYLOAD_DIRECTORY).count()
-        };
-        simulation.wait_until(|simulation| count_files(simulation) > 0);
-        let duration = simulation.wait_until(|simulation| count_files(simulation) >= 30);
-        assert!(duration > Duration::from_secs(1), "30 moves took only {duration:?}");
+        assert_sequential_moves(simulation, leader, followers, 128, 0)
+    });
+}
+
+#[test]
+fn retained_payloads_leave_a_nearly_full_journal_one_at_a_time() {
+    super::run_cluster(3, |simulation, leader, followers| {
+        assert_sequential_moves(simulation, leader, followers, 32, 30)
     });
 }
