@@ -26,3 +26,8 @@ cluster within 50 ms, and also during a partition.
 `--peers` list was then new, so the check was skipped. It now also applies to a node with an old member's
 name and address. Test: `only_a_node_that_the_founders_do_not_list_is_refused`, whose case for this
 expected the bug.
+
+**Third fix.** A reviewer who read the check saw that a joined node with new flags and a new address still skipped
+it. On real processes the founders then acknowledged uids 0 to 2 beside the recovered node's 1000001. The check now
+applies whenever `--peers` has the name of any old member. A separate copy under a joined node's name cannot be told
+from that, so it needs another name, which the error says. The same test expected the bug in this case too.

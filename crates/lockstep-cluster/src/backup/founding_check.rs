@@ -14,12 +14,11 @@ fn find_independent_founders<'a>(
     node: &Member,
     old_members: &'a [Member],
 ) -> Option<&'a BTreeSet<String>> {
-    let is_same_node = |member: &Member| {
-        member.name == node.name
-            && (member.address == node.address || member.founding_peers == node.founding_peers)
-    };
-    // A new `--peers` list on a new node describes a cluster of other nodes.
-    if node.founding_peers.is_some() && !old_members.iter().any(is_same_node) {
+    // An old member may have moved and changed its flags, and a new node may list the old ones. Only
+    // a `--peers` list without any of their names describes a cluster of other nodes.
+    let lists_old_member =
+        |peers: &BTreeSet<_>| old_members.iter().any(|it| peers.contains(&it.name));
+    if !node.founding_peers.as_ref().is_none_or(lists_old_member) {
         return None;
     }
     old_members.iter().flat_map(|member| &member.founding_peers).find(|peers| {
@@ -39,7 +38,8 @@ pub(super) fn check_old_founders(
     Err(BackupError::Unusable(format!(
         "`{name}` is not in the `--peers` of {founders}, which would form a second, empty cluster; \
          run this command on one of them, or add `--join {address}` to the `serve` command of every \
-         other node, also of those that are down, and then repeat it here with `--others-use-join`"
+         other node, also of those that are down, and then repeat it here with `--others-use-join`. \
+         For a separate copy that the old nodes will not join, use new names in `--name` and `--peers`"
     )))
 }
 
@@ -64,13 +64,14 @@ mod tests {
             (("b", "abc"), false),
             (("b", ""), false),
             (("d", "d"), true),
+            (("f", "abcf"), true),
             (("x", "xyz"), false),
         ] {
             let founders = find_independent_founders(&build_member(flags), &members);
             assert_eq!(founders.is_some(), is_refused, "{flags:?}");
         }
-        let copy = Member { address: "other-host:7701".into(), ..build_member(("d", "d")) };
-        assert_eq!(find_independent_founders(&copy, &members), None);
+        let moved = Member { address: "other-host:7701".into(), ..build_member(("d", "d")) };
+        assert!(find_independent_founders(&moved, &members).is_some());
         members[0].founding_peers = None;
         assert_eq!(find_independent_founders(&members[3], &members), None);
     }
