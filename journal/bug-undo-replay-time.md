@@ -8,7 +8,7 @@
 batches faster than the low-priority thread merged their segments.
 
 **Fix.** The replay runs the pending merges after every 256 operations. The same archives take 0.8 s
-and 5.8 s in a development build (one run, on a loaded machine). A node that replays its log is unchanged.
+and 5.8 s in a development build (one run, on a loaded machine). A node that replays its log has [its own limit](bug-replay-accumulates-segments.md).
 
 **Test.** `replay_of_small_additions_keeps_the_segment_count_bounded`.
 

@@ -179,6 +179,10 @@ pub trait IndexEngine: Send + Sync + 'static {
     /// Like `verify_files`, and also recomputes the state digest from the stored documents.
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError>;
 
+    /// Waits, for a bounded time, while a running merge lags far behind the applied batches. A
+    /// replay calls it before each batch, because it creates segments faster than they merge.
+    fn wait_for_merge_backlog(&self) {}
+
     /// Postpones large merges, so that a transfer from this replica converges.
     fn set_large_merges_deferred(&self, deferred: bool);
 }

@@ -268,6 +268,9 @@ impl Applier {
         let result = self
             .context
             .call_engine(Priority::Foreground, move |engine| {
+                if is_finished {
+                    engine.wait_for_merge_backlog();
+                }
                 let result = attempts.run_attempt(batch, || engine.stage_batch(&input))?;
                 if !is_finished {
                     history.record_applied_task(result.position.task_uid);

@@ -383,6 +383,10 @@ impl IndexEngine for Engine {
         catch_failures(|| self.scrub_version(true))
     }
 
+    fn wait_for_merge_backlog(&self) {
+        self.components.merges.wait_for_backlog();
+    }
+
     fn set_large_merges_deferred(&self, deferred: bool) {
         self.components.merges.set_large_merges_deferred(deferred);
     }

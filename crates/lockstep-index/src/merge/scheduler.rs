@@ -9,7 +9,7 @@ use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::crash_counter::CrashCounter;
-use super::pins::{PinStrength, SegmentPins};
+use super::pins::{POLL_INTERVAL, PinStrength, SegmentPins};
 use crate::publisher::VersionPublisher;
 use crate::segment::{GroupId, estimate_merge_heap};
 use crate::storage::FileStore;
@@ -22,6 +22,10 @@ const DEFERRED_MERGE_DIVISOR: u64 = 128;
 
 /// Large merges together reserve at most the memory budget divided by this, unless one runs alone.
 const MEMORY_SHARE_DIVISOR: u64 = 3;
+
+/// A replay waits while the small merges of an index have more inputs than this.
+const MAX_BACKLOG_SEGMENT_COUNT: usize = 256;
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -101,6 +105,29 @@ impl MergeScheduler {
 
     pub fn has_pending_merges(&self) -> bool {
         self.publisher.get_version().is_some_and(|version| version.has_pending_merges())
+    }
+
+    /// Waits at most `BACKLOG_TIMEOUT`, and only while a small merge runs, so that a merge that
+    /// fails or is pinned delays no batch.
+    pub fn wait_for_backlog(&self) {
+        let start = Instant::now();
+        while start.elapsed() < BACKLOG_TIMEOUT
+            && self.count_backlog_segments() > MAX_BACKLOG_SEGMENT_COUNT
+            && self.running.lock().iter().any(|running| !running.merge.is_large())
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns the highest number of segments of one index that wait for a small merge.
+    fn count_backlog_segments(&self) -> usize {
+        let Some(version) = self.publisher.get_version() else { return 0 };
+        let counts = version.indexes.iterate_merging().map(|(_, index)| {
+            let merges =
+                index.segments.iter().filter_map(|it| index.pending_merges.get(&it.metadata.group));
+            merges.filter(|merge| !merge.is_large()).count()
+        });
+        counts.max().unwrap_or(0)
     }
 
     /// Whether a large merge of `input_bytes` should wait, for a transfer or after crashes.

@@ -240,3 +240,17 @@ fn a_merge_rebuilds_the_corrupt_overlay_of_its_input() {
     engine.engine.run_pending_merges(|| {}).unwrap();
     assert_eq!((get_layer_count(&engine), count_price(&engine, 7)), (0, 1));
 }
+
+#[test]
+fn a_replay_waits_for_a_running_merge_of_many_small_segments() {
+    let engine = TestEngine::new();
+    (0..300).for_each(|id| _ = engine.apply_task(create_documents(id..id + 1, 1)));
+    let mut wait_duration = std::time::Duration::ZERO;
+    let before_install = || {
+        let start = std::time::Instant::now();
+        engine.engine.wait_for_merge_backlog();
+        wait_duration += start.elapsed();
+    };
+    engine.engine.run_pending_merges(before_install).unwrap();
+    assert!(wait_duration.as_secs() >= 1, "the replay waited for {wait_duration:?}");
+}
