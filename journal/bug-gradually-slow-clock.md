@@ -23,3 +23,27 @@ single fault is now assumed, so timestamps follow the two fast clocks. Of two ru
 the one with the lower rate. Both end when another voter answers. The expected failures are
 `two_clocks_with_a_high_rate_move_no_timestamp_of_a_bare_majority` and
 `clock_with_a_low_rate_among_two_running_voters_of_three_moves_no_timestamp`.
+
+## Proof that no protocol passes those two tests
+
+**The promises in conflict.** *Progress:* a connected majority acknowledges writes, and each response has its
+`enqueuedAt`. *Time:* wrong clocks on a minority of the voters do not move timestamps, which stay within some bound
+e of the true time. Monotonic clocks may differ in rate by 10%, and messages may be delayed.
+
+Let all clocks be right at time 0, from when a bare majority runs alone. A node with rate r reads r·t on its wall clock
+and its monotonic clock at the true time t, as with a faulty oscillator.
+
+| Voters | Rates in X | Rates in Y | k |
+| --- | --- | --- | --- |
+| A, B, C of five | 1.09, 1.09, 1: two of five are wrong | 1, 1, 1/1.09: one is wrong | 1.09 |
+| A, B of three | 1, 0.91: B is wrong | 1/0.91, 1: A is wrong | 0.91 |
+
+Build Y from X by moving every event from the true time t to k·t. Each rate in Y is that in X divided by k, so every
+clock shows the same reading at the same event. By induction each node has the same inputs in both, and sends the same
+messages. Both executions are within the fault model. By progress, a write at the time t of X is acknowledged with some
+timestamp s, and so with s in Y. Time demands |s - t| <= e and |s - k·t| <= e, which is impossible once
+0.09·t > 2e. For e = 1 s that takes 23 s.
+
+A protocol can thus only choose the execution in which it is right, or refuse writes until another voter answers.
+This one is right in Y in both rows: in the first, one fault is likelier than two, and in the second, a timestamp
+that is too low is corrected later while one that is too high never is.

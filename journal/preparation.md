@@ -70,3 +70,10 @@ blocked the deletion that would have freed the space. It is now refused unless a
 it or is too far behind to try. Crashes are counted by payload hash: an import that exceeded a memory
 limit killed each node 8 times, and now twice before it gets 413. One crash is not enough, because an
 operator's kill looks the same.
+
+## Other writes after the preparation timeout
+
+With `--preparation-timeout-ms 100`, a sequential client of another index fell from 79 to 36 writes a second while
+200,000 documents were indexed. The task was registered unprepared, so the later tasks waited behind it. After about
+128 of them, each write took 46 ms instead of 7: that is the throttle of `write/batching`, which keeps a burst out of
+the log while the applier is behind. No write waited over 0.2 s. It is intended, and does not occur with the default timeout.
