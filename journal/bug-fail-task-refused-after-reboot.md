@@ -13,6 +13,5 @@ times. An I/O error or a hang is no crash.
 
 **Test.** `unapplied_task_can_be_failed_once_it_has_timed_out_after_a_power_loss`.
 
-**Cost.** The limit of that check is wider: an operator can fail a served, unfinished task if one of its two
-replicas has rebooted and then needs more than 20 s for it. Only an fsync for each batch could tell the two
-cases apart. `served_task_cannot_be_failed_after_a_rebooted_replica_has_timed_out_on_it` is expected to fail.
+**Cost.** By itself, this let an operator fail a served task that a rebooted replica needed over 20 s for.
+[A record on a majority](bug-fail-task-reverts-served-task.md#after-a-removal-or-a-reboot) prevents that.

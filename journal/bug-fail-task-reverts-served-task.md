@@ -26,13 +26,9 @@ exists. It refuses if one member may have confirmed the task, and a second may h
 
 A fenced replica also stops sending its result, which could confirm a member that the fence missed.
 
-**Options that were rejected.** The leader's reports alone arrive after the first fresh answer. An fsync of
-the counter would add to the latency of every batch. Confirming with a majority needs more messages for
+**Options that were rejected.** The leader's reports alone arrive after the first fresh answer.
+Confirming with a majority needs more messages for
 every batch, and makes visibility wait for the third fastest replica.
-
-**Limit.** A task that no remaining replica can apply must not block the cluster forever. It can be
-failed, although searches have shown it, once an operator has removed one of the two replicas that applied
-it, or one of them has rebooted and then crashed on it three times.
 
 **Tests.** The scenarios `task_that_fresh_searches_show_cannot_be_failed` and
 `peers_do_not_confirm_a_fenced_task`. The test `task_that_an_operator_failed_after_the_backup_stays_out`
@@ -49,6 +45,34 @@ had not confirmed the task gives no fresh answer with it until it finishes.
 
 **In the simulator.** A run with a panicking task and two of five voters silent made no progress. The leader sees
 the same as when those two have served the task, so the refusal must stay. The simulated operator now follows the
-runbook, and repairs one host if a refusal names two impaired ones. Test:
-`unapplied_task_can_be_failed_once_one_of_two_silent_members_answers`. The limit has the expected failure
-`served_task_cannot_be_failed_after_one_of_its_replicas_was_removed`.
+runbook, and repairs one host after a refusal if, by the simulator's own state, two impaired hosts cannot answer the
+leader. It first trusted the names in the error, which would have hidden a needless refusal. Test:
+`unapplied_task_can_be_failed_once_one_of_two_silent_members_answers`.
+
+## After a removal or a reboot
+
+**Symptom.** The task was still reverted once one of its two replicas had been removed, or had rebooted and
+then crashed on it three times or attempted it for 20 s.
+
+**Cause.** Only those two replicas knew that searches had shown it, and only in memory or the page cache. To the
+others it looked like a task that no replica can apply, which must remain possible to fail.
+
+**Fix.** From cluster version 3, a replica gives no fresh answer with an unfinished batch until a majority of the
+voters has synced, in `tasks/confirmed`, that two replicas have applied it. They need not have applied it themselves.
+Any member with that record makes `fail-task` refuse. While the task stays unfinished, each repeats the record to
+the voters, so it outlasts removals. Only `cluster recover` resets it, for a served task that no replica can apply again.
+
+**Failed attempt.** With each replica counting its own majority, a follower with late outgoing messages published
+late (`follower_with_late_replies_publishes_tasks_at_once`). The leader now also announces its majority.
+
+**Rejected.** An fsync on the two replicas alone does not cover their removal.
+
+**Tests.** The three former expected failures `served_task_cannot_be_failed_after_one_of_its_replicas_was_removed` and
+`served_task_cannot_be_failed_after_a_rebooted_replica_*`, `served_task_cannot_be_failed_after_a_power_loss_of_all_hosts`,
+`served_task_cannot_be_failed_by_the_voters_that_missed_its_confirmation` and
+`searches_continue_while_no_disk_can_store_a_confirmation`.
+
+**Cost.** Visibility takes one more round trip and one fsync, which overlapping batches share. Each replica calls
+every voter. On disks that complete one fsync at a time in 10 ms, 12 clients got 75 to 100 writes a second instead of
+about 115 (one run, two of three voters, a loaded machine). On an ordinary disk, three paired runs with 32 clients gave
+0.90 to 1.16 times the earlier rate. Until the cluster version is 3, the earlier limit remains.

@@ -15,3 +15,4 @@ directory, without a reboot. `fail-task` succeeded, and the document returned.
 
 **Limit.** The marker covers the Raft log, so it does not detect a copy that has the whole log and predates the
 batch's result. A record in `--runtime-dir` would instead be outdated after a move to another machine and back.
+[A record on a majority](bug-fail-task-reverts-served-task.md#after-a-removal-or-a-reboot) covers that copy.

@@ -7,7 +7,10 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::IndexEngine;
 
 use crate::ClusterConfig;
-use crate::apply::{Applier, ApplyHistory, Checkpointer, DigestVerifier, Preparer, ResultExchange};
+use crate::apply::{
+    Applier, ApplyHistory, Checkpointer, ConfirmationStore, DigestVerifier, Preparer,
+    ResultExchange,
+};
 use crate::background_tasks::BackgroundTasks;
 use crate::clock::ClusterClock;
 use crate::clock_record::run_clock_record;
@@ -92,7 +95,8 @@ impl ReplicaComponents {
         );
         let checkpointer = Checkpointer::new(context.clone(), state.clone());
         let verifier = DigestVerifier::new(context.clone(), state.clone());
-        let exchange = ResultExchange::new(context.clone(), state.clone());
+        let confirmations = ConfirmationStore::new(context.clone());
+        let exchange = ResultExchange::new(context.clone(), state.clone(), confirmations.clone());
         let inspector = Arc::new(Inspector {
             context: context.clone(),
             state,
@@ -110,6 +114,8 @@ impl ReplicaComponents {
         tasks.spawn_task(context.clock.clone().run_sampler());
         tasks.spawn_task(applier.clone().run());
         tasks.spawn_task(verifier.run());
+        tasks.spawn_task(confirmations.run_broadcasts());
+        tasks.spawn_task(exchange.clone().run_confirmations());
         tasks.spawn_task(exchange.run());
         tasks.spawn_task(peers.run());
         tasks.spawn_task(leases.clone().run_reporter());

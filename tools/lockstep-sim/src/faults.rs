@@ -18,7 +18,7 @@ use crate::config::{
 };
 use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
-use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, STEP_DURATION};
+use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, Process, STEP_DURATION};
 use crate::simulation::Simulation;
 
 const MAX_HOST_COUNT: usize = 7;
@@ -164,13 +164,14 @@ impl FaultInjector {
         Some((0..host_count).filter(|index| !minority.contains(index)).collect())
     }
 
-    /// Follows the runbook if a refusal of `fail-task` names two impaired hosts, which may have served
-    /// the task together: repairs one of them. Any other refusal must end by itself.
+    /// Follows the runbook if `fail-task` was refused while two impaired hosts are in doubt, which
+    /// may have served the task together: repairs one of them. Any other refusal must end by itself.
+    /// Only the simulator's own state tells which hosts are in doubt.
     pub fn repair_host_in_doubt(&mut self, simulation: &mut Simulation) {
-        let Some(message) = simulation.checker.lock().fail_task_refusal.take() else { return };
+        let is_refused = simulation.checker.lock().fail_task_refusal.take().is_some();
         let mut indexes = BTreeSet::from_iter(self.active_faults.keys().map(|(_, index)| *index));
-        indexes.retain(|index| message.contains(&format!("`{}`", format_host_name(*index))));
-        if indexes.len() < 2 || !message.contains("searches may have shown it") {
+        indexes.retain(|index| is_silent_for_leader(simulation, *index));
+        if indexes.len() < 2 || !is_refused {
             return;
         }
         let index = indexes.pop_first().expect("it has two elements");
@@ -399,6 +400,19 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
         _ => return,
     }
     tracing::info!(?fault, host = host.config.name, "fault ends");
+}
+
+/// Whether a fault can keep the host `index` from answering the newest leader in time.
+fn is_silent_for_leader(simulation: &Simulation, index: usize) -> bool {
+    let get_term = |host: &Host| host.get_node()?.consensus().get_view().get_leading_term();
+    let leaders = simulation.hosts.iter().filter_map(|host| Some((get_term(host)?, host.index)));
+    let Some((_, leader)) = leaders.max() else { return false };
+    let (host, router) = (&simulation.hosts[index], simulation.router.lock());
+    let is_slow = |process: &Process| *process.executor.max_job_millis.lock() > NORMAL_JOB_MILLIS;
+    simulation.now < host.resume_at
+        || host.get_node().is_none()
+        || host.process.as_ref().is_some_and(is_slow)
+        || [(leader, index), (index, leader)].iter().any(|link| router.blocked_links.contains(link))
 }
 
 /// Prefers the leader, whose failures exercise the most code.

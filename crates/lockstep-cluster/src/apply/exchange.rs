@@ -6,25 +6,23 @@
 //!
 //! A confirmed batch gives fresh answers, so `FailTask` must not revert it. The leader therefore
 //! first *fences* the task: a replica that has not confirmed it leaves its confirmation to the log.
+//! A result that matches a peer's is confirmed once a majority of the voters has stored that fact.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, BatchUid, NodeId, TaskUid};
-use parking_lot::Mutex;
+use lockstep_types::{AppliedPosition, BatchUid, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::ConfirmationStore;
 use super::fence::{FenceTask, TaskExposure};
 use crate::consensus::ClusterView;
 use crate::replica::{
-    ApplierPhase, DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches, count_tasks,
+    ApplierPhase, DigestCheck, Progress, ReplicaContext, ReplicaState, count_batches,
     verify_position,
 };
 
@@ -44,12 +42,6 @@ impl Request for CompareResult {
     type Response = bool;
     const SERVICE: &'static str = "replica.compare_result";
     const LANE: Lane = Lane::Control;
-}
-
-/// Whether the log has finished or failed the task.
-fn is_task_decided(state: &TaskState, task_uid: TaskUid) -> bool {
-    task_uid < count_tasks(state.last_finished_position())
-        || state.operator_failed_task_uids().contains(&task_uid)
 }
 
 /// The wait for a confirmation of the oldest unconfirmed batch.
@@ -89,32 +81,29 @@ fn iterate_peers<'a>(
 pub(crate) struct ResultExchange {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
-    /// Grows only inside `update_progress`, which orders a fence and a confirmation.
-    fenced_task_uids: Mutex<BTreeSet<TaskUid>>,
-    /// The tasks that a peer has confirmed, in any session of this process.
-    confirmed_task_count: AtomicU64,
+    confirmations: Arc<ConfirmationStore>,
 }
 
 impl ResultExchange {
-    pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Arc<Self> {
-        let (fenced_task_uids, confirmed_task_count) = Default::default();
-        let exchange = Arc::new(Self { context, state, fenced_task_uids, confirmed_task_count });
+    pub fn new(
+        context: Arc<ReplicaContext>,
+        state: Arc<ReplicaState>,
+        confirmations: Arc<ConfirmationStore>,
+    ) -> Arc<Self> {
+        let exchange = Arc::new(Self { context, state, confirmations });
         exchange.context.register_service(&exchange, Self::handle_comparison);
         exchange.context.register_service(&exchange, Self::handle_fence);
         exchange
     }
 
     async fn handle_fence(self: Arc<Self>, FenceTask(task_uid): FenceTask) -> TaskExposure {
-        let mut is_confirmed = false;
-        self.state.update_progress(|_| {
-            is_confirmed = task_uid < self.confirmed_task_count.load(Relaxed);
-            if !is_confirmed {
-                self.fenced_task_uids.lock().insert(task_uid);
-            }
-            false
-        });
-        if is_confirmed {
+        if !self.confirmations.fence_task(task_uid) {
             return TaskExposure::Confirmed;
+        }
+        match self.confirmations.load_reported_count().await {
+            Ok(task_count) if task_uid < task_count => return TaskExposure::Reported,
+            Ok(_) => {}
+            Err(_) => return TaskExposure::Unknown,
         }
         let history = self.context.apply_history.clone();
         let next_batch_uid = count_batches(self.state.get_progress().staged_position);
@@ -124,12 +113,6 @@ impl ResultExchange {
         let is_stopped = is_timed_out || self.state.get_phase() == ApplierPhase::Stopped;
         let get_exposure = move || history.get_exposure(task_uid, is_stopped);
         self.context.runtime.run_blocking(Priority::Foreground, get_exposure).await
-    }
-
-    fn includes_fenced_task(&self, state: &TaskState, position: AppliedPosition) -> bool {
-        let mut fenced_uids = self.fenced_task_uids.lock();
-        fenced_uids.retain(|uid| !is_task_decided(state, *uid));
-        fenced_uids.range(..=position.task_uid).next().is_some()
     }
 
     async fn handle_comparison(self: Arc<Self>, CompareResult(position): CompareResult) -> bool {
@@ -148,12 +131,14 @@ impl ResultExchange {
         self.context.consensus.read_state(|state| {
             self.state.update_progress(|progress| {
                 is_match = progress.has_unverified_result(position)
-                    && !self.includes_fenced_task(state, position)
-                    && !progress.includes_failed_task(state);
-                if is_match {
-                    self.confirmed_task_count.fetch_max(position.task_uid + 1, Relaxed);
+                    && !progress.includes_failed_task(state)
+                    && self.confirmations.record_match(state, position.task_uid);
+                let is_new =
+                    is_match && position.batch_uid >= count_batches(progress.matched_position);
+                if is_new {
+                    progress.matched_position = Some(position);
                 }
-                is_match && self.state.confirm_batches(progress, position)
+                is_new
             })
         });
         is_match
@@ -167,7 +152,7 @@ impl ResultExchange {
     ) -> Option<NodeId> {
         // The request would confirm the task on a peer that the fence has not reached.
         if self.context.consensus.read_state(|state| {
-            self.includes_fenced_task(state, position)
+            self.confirmations.includes_fenced_task(state, position.task_uid)
                 || self.state.get_progress().includes_failed_task(state)
         }) {
             return None;
@@ -182,11 +167,62 @@ impl ResultExchange {
         })
     }
 
-    /// Returns the newest result if it is unconfirmed, and the number of confirmed batches. The log
+    /// Returns the number of batches that need no further comparison.
+    fn count_matched_batches(&self) -> u64 {
+        let matched_count = count_batches(self.state.get_progress().matched_position);
+        matched_count.max(self.state.get_serving_state().confirmed_batch_count)
+    }
+
+    /// Returns the newest matched result and its revision, unless it is confirmed.
+    fn find_matched_result(&self) -> Option<(AppliedPosition, u32)> {
+        let confirmed_count = self.state.get_serving_state().confirmed_batch_count;
+        let progress = self.state.get_progress();
+        let position = progress.matched_position.filter(|it| it.batch_uid >= confirmed_count)?;
+        let mut reports = progress.unverified_reports.iter();
+        Some((position, reports.rfind(|report| report.result.position == position)?.revision))
+    }
+
+    /// Confirms each matched result once a majority of the voters has stored it.
+    pub async fn run_confirmations(self: Arc<Self>) {
+        let mut progress = self.state.watch_progress();
+        loop {
+            let Some((position, revision)) = self.find_matched_result() else {
+                progress.changed().await.ok();
+                continue;
+            };
+            tokio::select! {
+                biased;
+                () = self.confirm_matched_result(position, revision) => {}
+                _ = progress.wait_for(|progress| !progress.has_unverified_result(position)) => {}
+            }
+        }
+    }
+
+    async fn confirm_matched_result(&self, position: AppliedPosition, revision: u32) {
+        let store = || self.confirmations.store_on_majority(position.task_uid, revision);
+        while timeout(CONFIRMATION_TIMEOUT, store()).await.is_err() {
+            // While the disks of a majority fail or block, the log cannot confirm the batch either.
+            // Their replicas keep the previous version, so that searches get fresh answers.
+            if self.confirmations.is_stored_locally(position.task_uid)
+                || self.context.consensus.get_view().leader_id.is_none()
+            {
+                self.state.update_progress(|progress| {
+                    let newest = progress.matched_position;
+                    newest.is_some_and(|newest| self.state.publish_batches(progress, newest))
+                });
+            }
+        }
+        self.state.update_progress(|progress| {
+            progress.has_unverified_result(position)
+                && self.state.confirm_batches(progress, position)
+        });
+    }
+
+    /// Returns the newest result if it is unmatched, and the number of matched batches. The log
     /// decides about a finished batch, so its result is not returned.
     fn find_unconfirmed_result(&self) -> (Option<AppliedPosition>, u64) {
         let newest = self.state.get_progress().unverified_reports.back().map(|r| r.result.position);
-        let confirmed_count = self.state.get_serving_state().confirmed_batch_count;
+        let confirmed_count = self.count_matched_batches();
         let is_unconfirmed = |newest: &AppliedPosition| {
             newest.batch_uid >= confirmed_count
                 && self.context.consensus.read_state(|state| verify_position(state, *newest))
@@ -242,7 +278,7 @@ impl ResultExchange {
                 biased;
                 Some(peer_id) = calls.next() => {
                     // A later answer comes from a slower peer.
-                    if confirmed_count < self.state.get_serving_state().confirmed_batch_count {
+                    if confirmed_count < self.count_matched_batches() {
                         preferred_id = peer_id.or(preferred_id);
                     }
                 }

@@ -2,7 +2,8 @@
 //!
 //! A replica confirms an unfinished task only if a second one has applied it too, or if it is the
 //! only voter. The leader asks every member what it has done with the task. The question *fences*
-//! the task: the receiver then leaves its confirmation to the log.
+//! the task: the receiver then leaves its confirmation to the log. A majority of the voters has
+//! stored every confirmation, so the answers reveal it even if those two replicas have forgotten it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub(super) enum TaskExposure {
     Unconfirmed,
     /// It does not answer, or one of its earlier processes may have confirmed the task.
     Unknown,
+    /// It has stored that two replicas have applied the task.
+    Reported,
     Confirmed,
 }
 
@@ -41,6 +44,11 @@ pub(crate) async fn fence_task(context: &ReplicaContext, task_uid: TaskUid) -> R
     let responses = context.call_members(&FenceTask(task_uid), FENCE_TIMEOUT).await;
     if responses.values().any(|response| matches!(response, Ok(TaskExposure::Confirmed))) {
         return Err("replicas have applied it, and searches already show it".into());
+    }
+    if responses.values().any(|response| matches!(response, Ok(TaskExposure::Reported))) {
+        return Err("replicas have applied it, and searches may have shown it. If no replica can \
+                    apply it again, run `lockstep cluster recover` first"
+            .into());
     }
     let view = context.consensus.get_view();
     // A node that has lost its disk has two ids, and answers for both.

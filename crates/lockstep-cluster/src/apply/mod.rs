@@ -4,6 +4,8 @@
 mod applier;
 mod attempts;
 mod checkpointer;
+mod confirmation_file;
+mod confirmations;
 mod exchange;
 mod fence;
 mod history;
@@ -15,6 +17,7 @@ mod verifier;
 
 pub(crate) use applier::Applier;
 pub(crate) use checkpointer::Checkpointer;
+pub(crate) use confirmations::ConfirmationStore;
 pub(crate) use exchange::ResultExchange;
 pub(crate) use fence::fence_task;
 pub(crate) use history::ApplyHistory;

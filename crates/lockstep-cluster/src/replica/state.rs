@@ -36,6 +36,8 @@ pub(crate) struct Progress {
     pub position: Option<AppliedPosition>,
     /// The newest applied batch. It is ahead of `position` until its digest is confirmed.
     pub staged_position: Option<AppliedPosition>,
+    /// The newest result of this session that a peer has computed too.
+    pub matched_position: Option<AppliedPosition>,
     pub checkpoint: Option<AppliedPosition>,
     /// A checkpoint that was loaded from disk and is not yet compared with the log.
     pub unverified_base: Option<AppliedPosition>,
@@ -53,6 +55,7 @@ impl Progress {
             pending_restore: Some(Restore::FromLocalCheckpoint),
             position: None,
             staged_position: None,
+            matched_position: None,
             checkpoint: None,
             unverified_base: None,
             unverified_reports: VecDeque::new(),
@@ -244,6 +247,7 @@ impl ReplicaState {
         self.progress.send_modify(|progress| {
             progress.session_nonce = self.context.runtime.random.generate_u64();
             progress.unverified_reports.clear();
+            progress.matched_position = None;
             update(progress);
             progress.staged_position = progress.position;
             self.update_serving_state(|state| {

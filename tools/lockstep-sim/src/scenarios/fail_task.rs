@@ -184,7 +184,6 @@ fn unapplied_task_can_be_failed_once_one_of_two_silent_members_answers() {
 }
 
 #[test]
-#[should_panic(expected = "a served task was failed")]
 fn served_task_cannot_be_failed_after_one_of_its_replicas_was_removed() {
     run_cluster(5, |simulation, leader, followers| {
         let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
@@ -196,7 +195,6 @@ fn served_task_cannot_be_failed_after_one_of_its_replicas_was_removed() {
 }
 
 #[test]
-#[should_panic(expected = "a served task was failed")]
 fn served_task_cannot_be_failed_after_a_rebooted_replica_has_crashed_on_it() {
     run_cluster(5, |simulation, leader, followers| {
         let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
@@ -239,7 +237,6 @@ fn served_task_cannot_be_failed_after_a_data_directory_is_restored_without_a_reb
 }
 
 #[test]
-#[should_panic(expected = "a served task was failed")]
 fn served_task_cannot_be_failed_after_a_rebooted_replica_has_timed_out_on_it() {
     run_cluster(5, |simulation, leader, followers| {
         simulation.wait_for_truncation();
@@ -248,5 +245,62 @@ fn served_task_cannot_be_failed_after_a_rebooted_replica_has_timed_out_on_it() {
         followers[2..].iter().for_each(|index| simulation.start_without_batches(*index));
         simulation.run_for_millis(25_000);
         simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
+
+/// Only the leader and the two replicas store the confirmation at first, and none of them remains.
+#[test]
+fn served_task_cannot_be_failed_by_the_voters_that_missed_its_confirmation() {
+    run_cluster(5, |simulation, leader, followers| {
+        simulation.run_for_millis(1000);
+        let links = followers[..2].iter().flat_map(|index| list_links(*index));
+        simulation.router.lock().blocked_links.extend(links);
+        let task_uid = simulation.send_stalled_write(leader, &followers[2..]);
+        followers[2..].iter().for_each(|index| simulation.crash_host(*index));
+        // The restart discards the two reports, with which the leader would finish the task.
+        simulation.kill_process(leader);
+        simulation.start_without_batches(leader);
+        simulation.router.lock().blocked_links.clear();
+        for &index in &followers[2..] {
+            let name = simulation.hosts[index].config.name.clone();
+            simulation
+                .call_node(leader, async move |node| node.remove_member(&name).await)
+                .unwrap();
+        }
+        simulation.run_for_millis(100);
+        simulation.crash_host(leader);
+        simulation.wait_until(|simulation| simulation.find_leader().is_some());
+        simulation.assert_failure_is_refused(followers[0], task_uid);
+    });
+}
+
+#[test]
+fn served_task_cannot_be_failed_after_a_power_loss_of_all_hosts() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        let task_uid = simulation.send_stalled_write(leader, followers);
+        (0..3).for_each(|index| simulation.crash_host(index));
+        (0..3).for_each(|index| simulation.start_without_batches(index));
+        simulation.run_for_millis(25_000);
+        simulation.assert_failure_is_refused(leader, task_uid);
+    });
+}
+
+#[test]
+fn searches_continue_while_no_disk_can_store_a_confirmation() {
+    run_cluster(3, |simulation, leader, _| {
+        simulation.wait_for_truncation();
+        let task_uid = simulation.send_stalled_write(leader, &[]);
+        simulation.run_for_millis(200);
+        for index in 0..3 {
+            simulation.hosts[index].disk.set_sync_failure(true);
+            simulation.get_process(index).engine.set_batches_stalled(false);
+        }
+        for result in simulation.search_continuously(leader, 8000) {
+            let answer = result.expect("a search was refused");
+            assert!(answer.is_stale || answer.task_count == task_uid, "{answer:?}");
+        }
+        simulation.hosts.iter().for_each(|host| host.disk.set_sync_failure(false));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
     });
 }
