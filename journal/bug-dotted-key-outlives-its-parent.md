@@ -12,11 +12,11 @@
 - An array removes those whose paths it has, unless its row also has a dotted key below it.
 - A row's dotted key with an object applies before the keys below it.
 
-The history keeps the versions between which a top-level field was last an object (`replaced_objects.rs`), and a late dotted key before that end is outdated. Where the end is unknown, or a late write would restore a removed key, the task fails.
+A late write is ordered by [the undo log](dotted-key-undo-log.md).
 
 **Rejected.** `null` does not remove a flat `price.sale`, although the tester's first case asks for that. An empty `price` cell is also `null`, and would erase the column `price.currency`. Creating the absent parent has the same effect, and would split `Art.Nr.`.
 
-**Open.** Below the top level, the history does not record that an object was replaced: `dotted_keys::a_late_dotted_key_is_removed_with_its_nested_object` is expected to fail. So is `a_late_object_removes_a_dotted_key_that_ties_with_null`: if a dotted key and the `null` share a version, the index does not know which arrived first, and keeps the key as it does for one row with both.
+**First attempt.** A record of the last replaced top-level object missed nested objects and equal versions: `dotted_keys::a_late_dotted_key_is_removed_with_its_nested_object` and `a_late_object_removes_a_dotted_key_that_ties_with_null`.
 
 **Tests.** `dotted_keys.rs`. `a_late_value_between_an_object_and_a_dotted_key_loses_nothing` allows the measured refusals and no more: 26 of 288 tasks, or 21 if the field is filterable. One row of `writes::a_dotted_key_updates_the_nested_value` expected the stale key. The update in `an_update_that_would_remove_a_nested_primary_key_fails` now keeps its primary key, so the test uses one that removes it.
 

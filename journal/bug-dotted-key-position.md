@@ -5,9 +5,11 @@
 **How it showed.** A document had `size.width` after `version` instead of before it. All values were
 right.
 
-**Cause.** Not established. One `PUT` has a row with `size.width`, and then an outdated row with `size`.
-`revert_dotted_writes` is suspected: it removes newer dotted keys, which are then appended again.
+**Cause.** A late row with `size` absorbed the newer `size.width`. A newer filter then deleted that row, and the key was
+appended again.
 
-**Fix.** None was tried. Three attempts to reduce the seed to a few tasks did not show the difference.
+**Fix.** After such a deletion the keys return to their order before the update.
 
-**Test.** `equivalence::keys_have_the_order_of_the_model_in_seed_1901` is expected to fail.
+**Test.** `equivalence::keys_have_the_order_of_the_model_in_seed_1901`.
+
+**Cost.** A late update below a filter lists the keys of a document that has dotted ones. Not measured.

@@ -1,4 +1,4 @@
-# A large object of cluster version 2 fails another supplier's late feed (open)
+# A large object of cluster version 2 fails another supplier's late feed
 
 **Found by** an independent tester of the fixes to versions.
 
@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `add_history_gaps` records the whole top-level value as the candidate, and one over `MAX_PAST_VALUE_BYTES` is unknown.
 
-**Fix.** None was attempted, for lack of time. The history would have to keep only the filterable paths of a large object.
+**Fix.** The candidate keeps [the members that have columns](bug-repeated-large-object-refuses-late-feed.md), at the same cost.
 
-**Test**, expected to fail: `dotted_keys::a_late_feed_ignores_a_large_object_of_version_2_with_a_newer_dotted_key`.
+**Test.** `dotted_keys::a_late_feed_ignores_a_large_object_of_version_2_with_a_newer_dotted_key`.

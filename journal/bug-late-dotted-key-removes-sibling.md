@@ -10,6 +10,6 @@
 
 **Tests.** `dotted_keys::a_late_dotted_key_keeps_the_keys_that_a_replacement_stored_beside_its_object`.
 
-**Open.** If that `POST` itself arrives after the `null`, its object is not recorded, and `price.net` outlasts the `null`: `a_late_replacement_with_a_key_beside_its_object_removes_a_newer_dotted_key`.
+**Second fix.** If that `POST` itself arrived after the `null`, `price.net` outlasted the `null`: `a_late_replacement_with_a_key_beside_its_object_removes_a_newer_dotted_key`. Both cases now follow from [the undo log](dotted-key-undo-log.md).
 
 **Cost.** A late update reads the stored keys once more. Not measured.

@@ -10,6 +10,6 @@
 
 **Tests.** `dotted_keys::a_repeated_dotted_key_below_a_newer_array_is_outdated`.
 
-**Open.** If the newest array lacks the path, the index does not know whether an earlier one removed the key, and the task still fails: `a_repeated_dotted_key_below_a_newer_array_without_its_path_is_outdated`. Replaced arrays are not recorded, so a key also outlasts an array that arrives after a newer `null`: `a_late_array_below_null_removes_an_older_dotted_key`.
+**Second fix.** The task still failed if the newest array lacked the path, and a key outlasted an array that arrived after a newer `null`. Replaced arrays now keep their paths in [the undo log](dotted-key-undo-log.md): `a_repeated_dotted_key_below_a_newer_array_without_its_path_is_outdated` and `a_late_array_below_null_removes_an_older_dotted_key`.
 
 **Cost.** One more lookup for each dotted key of an update. Not measured.

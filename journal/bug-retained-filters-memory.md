@@ -16,7 +16,7 @@ each chunk.
 
 **Cost.** Filters beyond the limit are evaluated by one thread. Results are unchanged.
 
-**Open.** The task still lists the distinct paths of all filters, which take as much memory if every
+**Second fix.** The task also listed the distinct paths of all filters, which take as much memory if every
 condition names another attribute below a long path: 154 MiB for 120,000 paths of 1 KB.
-`a_late_write_holds_few_paths_of_filters` is expected to fail. Listing only their parents was not tried,
-because the paths decide which late writes are refused.
+Once the paths exceed the text of their filters by 8 MiB, a further filter counts as reading whole top-level
+fields. That can refuse more late writes. The test is `a_late_write_holds_few_paths_of_filters`.

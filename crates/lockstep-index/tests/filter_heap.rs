@@ -48,9 +48,7 @@ fn a_late_write_holds_few_parsed_filters() {
     check_late_write(|_| "y".to_owned());
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the heap grew by")]
 fn a_late_write_holds_few_paths_of_filters() {
     check_late_write(|index| format!("y{index}"));
 }

@@ -25,6 +25,15 @@ pub(super) enum Action<'a> {
     Delete,
 }
 
+impl<'a> Action<'a> {
+    pub fn get_row(self) -> &'a str {
+        match self {
+            Self::Replace(row) | Self::Update(row) => row,
+            Self::Delete => "{}",
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Write<'a> {
     pub action: Action<'a>,
@@ -326,7 +335,7 @@ impl WriteRules<'_> {
                     self.merge_replacement(editor, document, version, |_| true)
                 }
                 (Action::Update(update), Some(editor)) => {
-                    self.merge_update(editor, update, version, |_| {})?
+                    self.merge_update(editor, (update, version), |_| false, |_| {})?
                 }
             };
             if !matches!(write.action, Action::Update(_)) {
@@ -367,20 +376,23 @@ impl WriteRules<'_> {
         is_version_2: impl Fn(&str) -> bool,
     ) -> (bool, bool) {
         let mut is_outdated = false;
-        let get_shadowing =
-            |key: &str| if is_version_2(key) { Shadowing::Version2 } else { self.shadowing };
+        let get_shadowing = |key: &str| {
+            self.keeps_history()
+                .then(|| if is_version_2(key) { Shadowing::Version2 } else { self.shadowing })
+        };
         editor.replace_fields(document, version, get_shadowing, |key| {
             is_outdated |= self.is_content(key)
         });
         (editor.iterate_versions().any(|stored| stored == version), is_outdated)
     }
 
-    /// Returns whether some field was applied, and whether some content was not.
+    /// Returns whether some field was applied, and whether some content was not. `is_removed`
+    /// selects the dotted keys that a newer write removes.
     pub fn merge_update<'a>(
         &self,
         editor: &mut DocumentEditor<'a>,
-        update: &'a str,
-        version: WriteVersion,
+        (update, version): (&'a str, WriteVersion),
+        is_removed: impl Fn(&str) -> bool,
         mut on_change: impl FnMut(FieldChange<'a, '_>),
     ) -> Result<(bool, bool), ApiError> {
         let (mut is_applied, mut is_outdated) = (false, false);
@@ -403,7 +415,9 @@ impl WriteRules<'_> {
                     editor.check_path_case(field.key, |path| {
                         keys.contains(path) || counts_by_lowercase[&field.key.to_lowercase()] > 1
                     })?;
-                    if let Some(change) = editor.find_change_below_newer_array(field, version) {
+                    if let Some(change) =
+                        editor.find_change_below_newer_array(field, version, is_removed(field.key))
+                    {
                         on_change(change);
                         is_outdated |= self.is_content(field.key);
                         continue;

@@ -1,6 +1,7 @@
 //! A document under modification, whose top-level fields have versions.
 
 mod key_index;
+mod undo;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -9,7 +10,7 @@ use indexmap::IndexMap;
 use lockstep_types::{ApiError, ErrorCode};
 
 use self::key_index::KeyIndex;
-use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, WriteVersion};
+use crate::versioning::{MAX_PAST_VALUE_BYTES, RemovedKey, ValueKind, WriteVersion};
 use crate::{RawField, iterate_fields, iterate_members, iterate_parent_paths, strip_parent_path};
 
 /// By escaped key.
@@ -18,7 +19,8 @@ type Fields<'a> = IndexMap<&'a str, Field<'a>, foldhash::fast::RandomState>;
 /// An object is parsed only when an update enters it.
 enum Node<'a> {
     Json(&'a str),
-    Object(Box<Fields<'a>>, Box<KeyIndex<'a>>),
+    /// With the JSON that it was parsed from.
+    Object(Box<Fields<'a>>, Box<KeyIndex<'a>>, &'a str),
     Removed,
 }
 
@@ -26,6 +28,8 @@ pub(super) struct Field<'a> {
     node: Node<'a>,
     /// Unused below the top level.
     pub version: WriteVersion,
+    /// Whether a dotted key has changed `node`. Unused below the top level.
+    has_changed_members: bool,
 }
 
 /// Which stored keys such as `price.net` a new value of `price` removes. Other values than those
@@ -49,6 +53,17 @@ pub(super) struct FieldChange<'a, 'b> {
     pub is_outdated: bool,
     /// Whether the member replaces top-level dotted keys.
     pub has_shadowed_keys: bool,
+    /// Of the value that the member replaces, unless it is outdated.
+    pub old_kind: ValueKind,
+    /// The keys that an array removes, with their values and versions.
+    pub removed_keys: Vec<(RemovedKey<&'a str>, &'a str, WriteVersion)>,
+    pub shadowing: Shadowing,
+}
+
+impl<'a> FieldChange<'a, '_> {
+    pub fn get_top_level_key(&self) -> &'a str {
+        self.stored.map_or(self.field.key, |(key, _)| key)
+    }
 }
 
 impl<'a> Field<'a> {
@@ -56,7 +71,7 @@ impl<'a> Field<'a> {
         match &self.node {
             Node::Json(json) => Cow::Borrowed(json),
             Node::Removed => Cow::Borrowed("null"),
-            Node::Object(fields, _) => {
+            Node::Object(fields, ..) => {
                 let mut json = String::new();
                 write_fields(fields, &mut json);
                 Cow::Owned(json)
@@ -64,11 +79,11 @@ impl<'a> Field<'a> {
         }
     }
 
-    /// Takes bounded time, whatever the size of the value.
-    pub fn copy_value(&self) -> PastValue {
-        match self.subtract_length(MAX_PAST_VALUE_BYTES) {
-            Some(_) => PastValue::from_json(&self.read_value()),
-            None => PastValue::Unknown,
+    /// Takes bounded time, and so returns `None` for a large object that has changed in this editor.
+    pub fn copy_value(&self) -> Option<Cow<'a, str>> {
+        match self.has_changed_members {
+            true => self.subtract_length(MAX_PAST_VALUE_BYTES).map(|_| self.read_value()),
+            false => Some(self.get_written_value().into()),
         }
     }
 
@@ -77,14 +92,14 @@ impl<'a> Field<'a> {
         match &self.node {
             Node::Json(json) => limit.checked_sub(json.len()),
             Node::Removed => Some(limit),
-            Node::Object(fields, _) => fields.iter().try_fold(limit, |limit, (key, field)| {
+            Node::Object(fields, ..) => fields.iter().try_fold(limit, |limit, (key, field)| {
                 field.subtract_length(limit.checked_sub(key.len())?)
             }),
         }
     }
 
     fn new(json: &'a str, version: WriteVersion) -> Self {
-        Self { node: Node::Json(json), version }
+        Self { node: Node::Json(json), version, has_changed_members: false }
     }
 
     fn is_present(&self) -> bool {
@@ -106,9 +121,9 @@ impl<'a> Field<'a> {
     fn enter_object(&mut self) -> (&mut Fields<'a>, &mut KeyIndex<'a>) {
         if let Node::Json(json) = self.node {
             let fields = parse_fields(json, std::iter::repeat(self.version));
-            self.node = Node::Object(Box::new(fields), Box::default());
+            self.node = Node::Object(Box::new(fields), Box::default(), json);
         }
-        let Node::Object(fields, key_index) = &mut self.node else {
+        let Node::Object(fields, key_index, _) = &mut self.node else {
             unreachable!("the field is an object")
         };
         (fields, key_index)
@@ -177,17 +192,29 @@ fn find_dotted_keys(
     shadowing: Shadowing,
     indexes: &mut Vec<usize>,
 ) {
+    visit_nested_paths(path, value, shadowing, &mut |path| {
+        indexes.extend(fields.get_index_of(path))
+    });
+}
+
+/// Visits the dotted paths in `value`, which is at `path`. `shadowing` selects whether arrays count.
+pub(super) fn visit_nested_paths(
+    path: &mut String,
+    value: &str,
+    shadowing: Shadowing,
+    visit: &mut impl FnMut(&str),
+) {
     if value.starts_with('{') {
         let parent_length = path.len();
         for field in iterate_fields(value) {
             path.extend([".", field.key]);
-            indexes.extend(fields.get_index_of(path.as_str()));
-            find_dotted_keys(fields, path, field.value, shadowing, indexes);
+            visit(path);
+            visit_nested_paths(path, field.value, shadowing, visit);
             path.truncate(parent_length);
         }
     } else if value.starts_with('[') && shadowing == Shadowing::ObjectsAndArrays {
         for element in iterate_members(value) {
-            find_dotted_keys(fields, path, element, shadowing, indexes);
+            visit_nested_paths(path, element, shadowing, visit);
         }
     }
 }
@@ -234,7 +261,7 @@ fn write_fields(fields: &Fields, output: &mut String) {
         output.extend([std::mem::replace(&mut opening, ",\""), key, "\":"]);
         match &field.node {
             Node::Json(json) => output.push_str(json),
-            Node::Object(fields, _) => write_fields(fields, output),
+            Node::Object(fields, ..) => write_fields(fields, output),
             Node::Removed => {}
         }
     }
@@ -249,6 +276,8 @@ pub(super) struct DocumentEditor<'a> {
     /// The keys by their lower-case form, once an update has added one.
     keys_by_lowercase: Option<HashMap<String, &'a str>>,
     key_index: KeyIndex<'a>,
+    /// The top-level dotted keys that no update of a parent removes.
+    pub pinned_keys: foldhash::HashSet<&'a str>,
 }
 
 impl<'a> DocumentEditor<'a> {
@@ -261,6 +290,7 @@ impl<'a> DocumentEditor<'a> {
             has_nested_changes: false,
             keys_by_lowercase: None,
             key_index: KeyIndex::default(),
+            pinned_keys: Default::default(),
         }
     }
 
@@ -291,42 +321,8 @@ impl<'a> DocumentEditor<'a> {
         self.fields[key].read_value()
     }
 
-    /// Removes and returns the top-level dotted keys above `version` that satisfy `predicate`.
-    pub fn extract_dotted_keys(
-        &mut self,
-        version: WriteVersion,
-        predicate: impl Fn(&str) -> bool,
-    ) -> Vec<(WriteVersion, RawField<'a>)> {
-        let extract_field = |(&key, field): (&&'a str, &mut Field<'a>)| {
-            let Node::Json(value) = field.node else { return None };
-            (field.version > version && key.contains('.') && predicate(key)).then(|| {
-                field.node = Node::Removed;
-                (std::mem::take(&mut field.version), RawField { key, value })
-            })
-        };
-        self.fields.iter_mut().filter_map(extract_field).collect()
-    }
-
-    pub fn has_array(&self, key: &str) -> bool {
-        let node = self.fields.get(key).map(|field| &field.node);
-        matches!(node, Some(Node::Json(json)) if json.starts_with('['))
-    }
-
     pub fn has_object(&self, key: &str) -> bool {
         self.fields.get(key).is_some_and(Field::is_object)
-    }
-
-    /// Removes the top-level dotted keys below `parent` that satisfy `predicate`.
-    pub fn remove_dotted_keys(
-        &mut self,
-        parent: &str,
-        mut predicate: impl FnMut(&str, WriteVersion) -> bool,
-    ) {
-        for index in self.key_index.list_dotted_keys(&self.fields, parent) {
-            if self.fields.get_index(index).is_some_and(|(key, it)| predicate(key, it.version)) {
-                self.fields[index] = Field { node: Node::Removed, version: WriteVersion::LOWEST };
-            }
-        }
     }
 
     pub fn write_json(&self, output: &mut String) {
@@ -341,21 +337,26 @@ impl<'a> DocumentEditor<'a> {
     }
 
     /// Replaces the fields that are not newer than `version`. Calls `on_kept` with the others' keys.
+    /// Those stay as they are, or are merged as in cluster version 2 if `get_shadowing` returns `None`.
     pub fn replace_fields(
         &mut self,
         document: &'a str,
         version: WriteVersion,
-        get_shadowing: impl Fn(&str) -> Shadowing,
+        get_shadowing: impl Fn(&str) -> Option<Shadowing>,
         mut on_kept: impl FnMut(&str),
     ) {
         self.remove_fields(version);
         let newer = std::mem::replace(self, Self::new(document, std::iter::repeat(version)));
         self.has_nested_changes = newer.has_nested_changes;
+        self.pinned_keys = newer.pinned_keys;
         for (key, field) in newer.fields {
             on_kept(key);
-            let shadowing = get_shadowing(key);
+            if let Some(shadowing) = get_shadowing(key) {
+                self.restore_field((key, field), version, shadowing);
+                continue;
+            }
             let is_merged = matches!(field.node, Node::Json(value)
-                if self.set_field(RawField { key, value }, field.version, shadowing, |_| {}).is_ok());
+                if self.set_field(RawField { key, value }, field.version, Shadowing::Version2, |_| {}).is_ok());
             if !is_merged {
                 self.key_index.insert_field(&mut self.fields, key, field);
             }
@@ -430,27 +431,30 @@ impl<'a> DocumentEditor<'a> {
         Ok(())
     }
 
-    /// Returns the outdated change if an array above `version` removes the dotted key of `field`.
+    /// Returns the outdated change if the dotted key of `field` leads through an array, and that array
+    /// is above `version` or the key `is_removed` by a newer write.
     pub fn find_change_below_newer_array(
         &mut self,
         field: RawField<'a>,
         version: WriteVersion,
+        is_removed: bool,
     ) -> Option<FieldChange<'a, '_>> {
-        locate_field(&self.fields, field.key).err()?;
         let mut parents = iterate_parent_paths(field.key).rev();
-        let (&key, array) = parents.find_map(|parent| self.fields.get_key_value(parent))?;
-        // An array removes no key if its own row has a dotted key below it.
-        let siblings = self.key_index.list_dotted_keys(&self.fields, key);
-        let mut siblings = siblings.into_iter().map(|index| &self.fields[index]);
-        let is_removed = array.version > version
-            && !siblings.any(|it| it.is_present() && it.version >= array.version)
-            && has_nested_path(&array.read_value(), &field.key[key.len() + 1..]);
-        is_removed.then_some(FieldChange {
+        let index = parents.find_map(|parent| {
+            let index = self.fields.get_index_of(parent)?;
+            (self.fields[index].get_kind() != ValueKind::Scalar).then_some(index)
+        })?;
+        let is_outdated = (is_removed || self.fields[index].version > version)
+            && self.find_kind(field.key).is_none();
+        is_outdated.then(|| FieldChange {
             field,
             version,
-            stored: Some((key, array)),
-            is_outdated: true,
+            stored: self.fields.get_index(index).map(|(key, field)| (*key, field)),
+            is_outdated,
             has_shadowed_keys: false,
+            old_kind: ValueKind::Absent,
+            removed_keys: Vec::new(),
+            shadowing: Shadowing::ObjectsAndArrays,
         })
     }
 
@@ -467,9 +471,19 @@ impl<'a> DocumentEditor<'a> {
         if self.has_dotted_keys {
             let object = (&self.fields, &mut self.key_index);
             shadowed = list_shadowed_keys(object, RawField { key, value }, shadowing);
+            shadowed.retain(|&index| !self.pinned_keys.contains(self.fields.keys()[index]));
         }
         let mut changed = location.iter().map(|(index, _)| index).chain(&shadowed);
         let is_outdated = changed.any(|&index| self.fields[index].version > version);
+        let old_kind = match location {
+            Some((index, None)) => Some(self.fields[index].get_kind()),
+            Some(_) if !is_outdated => self.find_kind(key),
+            _ => None,
+        };
+        let removed_keys = match is_outdated {
+            true => Vec::new(),
+            false => self.list_removed_keys(RawField { key, value }, shadowing),
+        };
         let stored = location.and_then(|(index, _)| self.fields.get_index(index));
         on_change(FieldChange {
             field: RawField { key, value },
@@ -477,6 +491,9 @@ impl<'a> DocumentEditor<'a> {
             stored: stored.map(|(key, field)| (*key, field)),
             is_outdated,
             has_shadowed_keys: shadowed.iter().any(|&index| self.fields[index].is_present()),
+            old_kind: old_kind.unwrap_or(ValueKind::Absent),
+            removed_keys,
+            shadowing,
         });
         if is_outdated {
             return Ok(false);
@@ -486,13 +503,11 @@ impl<'a> DocumentEditor<'a> {
             Some((index, Some(rest))) => {
                 self.has_nested_changes = true;
                 self.fields[index].version = version;
+                self.fields[index].has_changed_members = true;
                 set_nested_value(self.fields[index].enter_object(), rest, value, shadowing)?;
             }
             Some((index, None)) => self.fields[index] = Field::new(value, version),
-            None => {
-                self.has_dotted_keys |= key.contains('.');
-                self.key_index.insert_field(&mut self.fields, key, Field::new(value, version));
-            }
+            None => self.insert_flat_field(RawField { key, value }, version),
         }
         Ok(true)
     }

@@ -11,14 +11,18 @@ use parking_lot::{Mutex, RwLock};
 
 use super::detached_filter::build_state_segment;
 use super::past_state::PastState;
-use crate::IndexView;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::storage::FileStore;
 use crate::versioning::{ArrivalRange, FeedFloor, WriteVersion};
+use crate::{IndexView, get_top_level_name};
 
 /// A task keeps parsed filters until the paths of their conditions have this many bytes. Only braces,
 /// in which each condition repeats their path, can make that more than the text of the filters.
 const MAX_PARSED_PATH_BYTES: usize = 16 << 20;
+
+/// The paths of all groups exceed the text of their filters by at most this many bytes. Any further
+/// filter counts as reading the whole top-level fields of its paths.
+const MAX_GROUP_PATH_BYTES: usize = 8 << 20;
 
 fn parse_floor_filter(floor: &FeedFloor) -> Option<Filter> {
     parse_deletion_filter(&floor.read_filter()?).ok()
@@ -49,6 +53,8 @@ pub(super) struct FilterGroup {
     pub paths: Vec<String>,
     pub floors: Vec<FeedFloor>,
     pub newest_version: WriteVersion,
+    /// Whether some filters read paths below `paths`, because of `MAX_GROUP_PATH_BYTES`.
+    has_nested_paths: bool,
     /// In the order of `floors`. One beyond `MAX_PARSED_PATH_BYTES` is parsed for each evaluation.
     filters: Vec<Option<Filter>>,
     /// The indexes in `floors` whose filters match each evaluated state.
@@ -107,13 +113,28 @@ impl FilterFloors {
     pub fn new(index: &IndexView, version: Option<WriteVersion>) -> Self {
         let (state, mut groups) = (&index.metadata.versions, BTreeMap::<_, FilterGroup>::new());
         let mut available_bytes = MAX_PARSED_PATH_BYTES;
+        let mut available_group_bytes = MAX_GROUP_PATH_BYTES;
         for floor in state.iterate_feed_floors(version).filter(|_| state.keeps_history()) {
             let Some(filter) = parse_floor_filter(floor) else { continue };
-            let group = groups.entry(list_filter_paths(&filter)).or_default();
-            group.newest_version = group.newest_version.max(floor.version);
-            group.floors.push(floor.clone());
             let remaining_bytes = available_bytes.checked_sub(count_path_bytes(&filter));
             available_bytes = remaining_bytes.unwrap_or(available_bytes);
+            let (mut paths, mut has_nested_paths) = (list_filter_paths(&filter), false);
+            if !groups.contains_key(&paths) {
+                let byte_count: usize = paths.iter().map(String::len).sum();
+                let text_bytes = floor.filter.as_ref().map_or(0, String::len);
+                match available_group_bytes.checked_sub(byte_count.saturating_sub(text_bytes)) {
+                    Some(remaining_bytes) => available_group_bytes = remaining_bytes,
+                    None => {
+                        let names = paths.iter().map(|path| get_top_level_name(path));
+                        paths = names.sorted_unstable().dedup().map(str::to_owned).collect();
+                        has_nested_paths = true;
+                    }
+                }
+            }
+            let group = groups.entry(paths).or_default();
+            group.has_nested_paths |= has_nested_paths;
+            group.newest_version = group.newest_version.max(floor.version);
+            group.floors.push(floor.clone());
             group.filters.push(remaining_bytes.map(|_| filter));
         }
         let groups =
@@ -182,7 +203,10 @@ impl FilterFloors {
         for (group_index, states) in states.into_iter().unique().into_group_map() {
             let group = &self.groups[group_index];
             let mut matches = vec![Vec::new(); states.len()];
-            let segment = build_state_segment(files, index, &group.paths, &states)?;
+            let parents = group.paths.iter().filter(|_| group.has_nested_paths);
+            let patterns =
+                Vec::from_iter(parents.map(|it| format!("{it}.*")).chain(group.paths.clone()));
+            let segment = build_state_segment(files, index, &patterns, &states)?;
             let evaluate_filter = |filter: &Filter| filter.bind_segment(&segment).evaluate();
             for (floor_index, filter) in group.filters.iter().enumerate() {
                 let positions = filter.as_ref().map(evaluate_filter).unwrap_or_else(|| {

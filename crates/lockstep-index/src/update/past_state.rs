@@ -6,7 +6,8 @@ use itertools::Itertools;
 
 use super::editor::DocumentEditor;
 use crate::versioning::{
-    DottedWrites, History, MatchedValue, OmittedNames, PastValue, WriteVersion,
+    DottedWrites, History, KeyWrite, MatchedValue, OmittedNames, PastValue, ValueKind,
+    WriteVersion, are_overlapping, may_omit_paths,
 };
 use crate::{
     RawField, Settings, get_top_level_name, is_path_within, iterate_fields, push_field,
@@ -16,7 +17,7 @@ use crate::{
 /// Most states of [`PastState::OneOf`].
 const MAX_STATE_COUNT: usize = 64;
 
-/// By the escaped key of the object.
+/// By escaped top-level name.
 pub(super) type DottedWriteMap<'a> = BTreeMap<&'a str, DottedWrites<&'a str>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,8 +80,18 @@ fn add_candidates(states: Vec<String>, key: &str, candidates: Vec<Option<&str>>)
 
 /// Whether a write of the escaped `key` can change the value at `path`.
 pub(super) fn overlaps_path(key: &str, path: &str) -> bool {
-    let key = unescape_string(key);
-    is_path_within(path, &key) || is_path_within(&key, path)
+    are_overlapping(&unescape_string(key), path)
+}
+
+/// A scalar that replaces another one leaves the dotted keys below it alone.
+fn may_change_paths(write: &KeyWrite<&str>, paths: &[String]) -> bool {
+    let key = unescape_string(write.key);
+    match (write.old_kind, write.gap) {
+        (ValueKind::Scalar, None) if !write.value.starts_with(['{', '[']) => {
+            paths.iter().any(|path| is_path_within(&key, path))
+        }
+        _ => paths.iter().any(|path| are_overlapping(&key, path)),
+    }
 }
 
 /// Whether the history records the values of the escaped `key`.
@@ -110,9 +121,10 @@ pub(super) struct Timeline<'a, 'b> {
 impl<'a> Timeline<'a, '_> {
     /// Iterates over the versions of the writes of which the document has a record.
     pub fn iterate_write_versions(&self) -> impl Iterator<Item = WriteVersion> {
-        let dotted = self.dotted_writes.values().flat_map(|object| {
-            object.writes.values().map(|(version, _)| *version).chain([object.base])
-        });
+        let dotted = self
+            .dotted_writes
+            .values()
+            .flat_map(|object| object.writes.iter().map(|write| write.version).chain(object.base));
         (self.editor.iterate_versions()).chain(self.history.iterate_write_versions()).chain(dotted)
     }
 
@@ -122,9 +134,12 @@ impl<'a> Timeline<'a, '_> {
         let is_read = |key: &str| paths.iter().any(|path| overlaps_path(key, path));
         let keys = self.editor.iterate_keys().filter(move |(key, _)| is_read(key));
         keys.map(move |(key, version)| {
-            let Some(object) = self.dotted_writes.get(key) else { return (key, version) };
-            let writes = object.writes.iter().filter(|(key, _)| is_read(key));
-            (key, writes.map(|(_, write)| write.0).fold(object.base.max(object.dropped), Ord::max))
+            let log = self.dotted_writes.get(key).filter(|_| self.editor.has_object(key));
+            let Some((log, base)) = log.and_then(|log| Some((log, log.base?))) else {
+                return (key, version);
+            };
+            let writes = log.writes.iter().filter(|it| may_change_paths(it, paths) && it.is_nested);
+            (key, writes.map(|it| it.version).fold(base.max(log.dropped), Ord::max).min(version))
         })
     }
 
@@ -150,7 +165,9 @@ impl<'a> Timeline<'a, '_> {
             let value = self.history.find_value(key, version).0;
             is_known &= !matches!(value, PastValue::OneOf(_));
             let candidates = value.list_candidates().filter(|candidates| {
+                let is_pruned = |value: &&str| may_omit_paths(RawField { key, value }, paths);
                 has_recorded_values(self.settings, key)
+                    && (is_known || !candidates.iter().flatten().any(is_pruned))
                     && (1..=MAX_STATE_COUNT).contains(&(states.len() * candidates.len()))
             });
             let Some(candidates) = candidates else { return PastState::Unknown };

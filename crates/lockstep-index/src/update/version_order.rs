@@ -5,7 +5,8 @@
 //! history lacks, the task fails.
 
 mod below_floor;
-mod replaced_objects;
+mod key_log;
+mod replay;
 mod ties;
 
 use itertools::Itertools;
@@ -13,22 +14,16 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use self::ties::TieOrder;
 use super::decision::{Action, Write, WriteResult, WriteRules, has_overlapping_keys};
-use super::editor::{DocumentEditor, FieldChange, has_nested_path};
+use super::editor::{DocumentEditor, FieldChange};
 use super::filter_floors::{FilterGroup, PendingState};
 use super::past_state::{
     DottedWriteMap, PastState, Timeline, has_recorded_values, hash_path_value, overlaps_path,
 };
 use crate::versioning::{
-    DottedWrites, FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind,
-    Stamp, WriteVersion,
+    FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind, Stamp,
+    WriteVersion, create_past_value,
 };
-use crate::{
-    RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
-    strip_parent_path,
-};
-
-/// Most dotted keys of one object whose writes are recorded.
-const MAX_DOTTED_WRITE_COUNT: usize = 256;
+use crate::{RawField, Settings, iterate_fields, iterate_parent_paths};
 
 /// The late rows of one id in a payload may read this many stored fields in total.
 const MAX_VISITED_FIELD_COUNT: usize = 1 << 22;
@@ -82,7 +77,7 @@ impl<'a> VersionedDocument<'a> {
                 write_log: write_log.clone(),
                 ties: ties.clone(),
                 overwritten_tie: stamp.history.overwritten_tie,
-                replaced_objects: stamp.history.replaced_objects.clone(),
+                version_2_end: stamp.history.version_2_end,
                 ..History::default()
             },
             dotted_writes: dotted_writes.collect(),
@@ -95,10 +90,9 @@ impl<'a> VersionedDocument<'a> {
 
     pub fn create_stamp(mut self) -> Stamp {
         self.history.values.retain(|key, _| self.editor.get_version(key).is_some());
-        self.history.replaced_objects.retain(|_, object| object.max_end > self.floor);
         self.history.limit_intervals();
         let objects = self.dotted_writes.iter();
-        let objects = objects.map(|(key, it)| (key.to_string(), it.map_text(|it| it.to_string())));
+        let objects = objects.map(|(key, it)| (key.to_string(), key_log::encode_log(it)));
         self.history.dotted_writes = objects.collect();
         Stamp::from_fields(self.floor, self.editor.iterate_versions()).with_history(self.history)
     }
@@ -145,6 +139,11 @@ impl<'a> VersionedDocument<'a> {
         }
         let list_old_states = |group| self.list_affected_states(group, write.action, version);
         let old_states = Vec::from_iter(groups.iter().map(list_old_states));
+        // The update may move a dotted key into an object that a newer filter then removes.
+        let may_move_keys = matches!(write.action, Action::Update(_))
+            && self.editor.has_dotted_keys
+            && !groups.is_empty();
+        let old_keys = may_move_keys.then(|| self.editor.iterate_keys().collect_vec());
         self.record_arrival(write, version);
         let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
         if let Some(feed_hash) = write.feed_hash {
@@ -156,6 +155,9 @@ impl<'a> VersionedDocument<'a> {
             && self.rules.versions.is_some_and(|it| version < it.state.get_dropped_version());
         if self.repeat_filters(old_states, version, &mut result.pending_states)? {
             (is_applied, is_outdated) = (false, true);
+            if let Some(keys) = old_keys {
+                self.editor.sort_fields(keys.into_iter().map(|(key, _)| key));
+            }
         }
         result.is_applied |= is_applied;
         result.is_outdated |= is_outdated || !is_applied;
@@ -209,58 +211,46 @@ impl<'a> VersionedDocument<'a> {
         version: WriteVersion,
     ) -> Result<(bool, bool), ApiError> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
-        let added_keys = self.collect_added_keys(write.action);
-        let newer_writes = self.revert_dotted_writes(write.action, version)?;
-        self.record_replaced_objects(write.action, version)?;
-        let (is_applied, mut is_outdated) = match write.action {
+        let mut replay = self.undo_newer_writes(write.action, version)?;
+        let (applied_keys, (mut is_applied, mut is_outdated)) = match write.action {
             Action::Update(row)
                 if self.editor.get_field_count() == 0 && !has_overlapping_keys(row) =>
             {
                 self.editor = DocumentEditor::new(row, std::iter::repeat(version));
-                (true, false)
+                (Vec::new(), (true, false))
             }
-            Action::Update(row) => {
-                let Self { rules, editor, history, dotted_writes, .. } = self;
-                rules.merge_update(editor, row, version, |change| {
-                    record_change(rules, history, dotted_writes, change)
-                })?
-            }
+            Action::Update(row) => self.apply_update(row, version, &mut replay)?,
             Action::Replace(row) => {
+                let version_2_keys = self.collect_version_2_keys(version, &replay);
                 let outcome = self.rules.merge_replacement(&mut self.editor, row, version, |key| {
-                    self.dotted_writes.get(key).is_some_and(|object| object.has_version_2_base)
+                    version_2_keys.contains(key)
                 });
-                self.raise_floor(row, version, None);
-                outcome
+                let keys =
+                    self.editor.iterate_keys().filter(|it| it.1 == version && !replay.is_empty());
+                (keys.map(|(key, _)| key).collect(), outcome)
             }
             Action::Delete => {
                 self.editor.remove_fields(version);
-                self.raise_floor("{}", version, condition.flatten());
-                (false, self.editor.get_field_count() > 0)
+                (Vec::new(), (false, self.editor.get_field_count() > 0))
             }
         };
         self.newest = self.newest.max(version);
-        let Self { rules, editor, history, dotted_writes, .. } = self;
-        for &(newer_version, field) in &newer_writes {
-            editor.set_field(field, newer_version, rules.shadowing, |change| {
-                record_change(rules, history, dotted_writes, change)
-            })?;
-            is_outdated |= rules.is_content(field.key)
-                && match write.action {
-                    Action::Update(row) => iterate_fields(row).any(|it| {
-                        is_path_within(it.key, field.key) || is_path_within(field.key, it.key)
-                    }),
-                    _ => true,
-                };
+        if let Action::Update(row) = write.action {
+            self.redo_newer_writes(write.action, &mut replay)?;
+            is_outdated |= replay.iterate_overlapping_keys(row).any(|it| self.rules.is_content(it));
+        } else {
+            self.dotted_writes.retain(|_, log| log.truncate_writes(version));
+            self.redo_newer_writes(write.action, &mut replay)?;
+            self.raise_floor(write.action.get_row(), version, condition.flatten());
+            is_outdated |= replay.iterate_keys().any(|key| self.rules.is_content(key));
         }
-        // The recorded values of these fields lack the late write.
-        for key in newer_writes.iter().flat_map(|(_, it)| [it.key, get_top_level_name(it.key)]) {
-            if let Some(current) = editor.get_version(key)
-                && has_recorded_values(&rules.schema.settings, key)
-            {
-                history.forget_values(key, current);
-            }
+        self.forget_replayed_values(&replay);
+        if !replay.is_empty() {
+            let is_kept = |key: &&str| !replay.replaces_field(key) && self.editor.has_value(key);
+            let (kept_keys, lost_keys): (Vec<_>, _) = applied_keys.into_iter().partition(is_kept);
+            is_applied = !kept_keys.is_empty();
+            is_outdated |= lost_keys.iter().any(|key| self.rules.is_content(key));
         }
-        is_outdated |= self.remove_replaced_keys(write.action, version, &added_keys)?;
         Ok((is_applied, is_outdated))
     }
 
@@ -294,7 +284,9 @@ impl<'a> VersionedDocument<'a> {
         let values = iterate_fields(row).filter(|field| is_newer(field.key));
         let values = foldhash::HashMap::from_iter(values.map(|field| (field.key, field.value)));
         for (key, current) in editor.iterate_keys().filter(|(_, current)| *current > version) {
-            let value = values.get(key).map_or(PastValue::Absent, |it| PastValue::from_json(it));
+            let value = values.get(key).map_or(PastValue::Absent, |value| {
+                create_past_value(&rules.schema.settings, RawField { key, value })
+            });
             if history.values.contains_key(key)
                 || value != PastValue::Absent && has_recorded_values(&rules.schema.settings, key)
             {
@@ -311,69 +303,11 @@ impl<'a> VersionedDocument<'a> {
         }
         history.truncate_values(version, is_newer);
         history.ties.retain(|(tied, _)| *tied > version);
-        self.dotted_writes.retain(|_, object| object.base > version);
+        // A redone write may have derived older ones from the values that were just truncated.
+        self.dotted_writes
+            .values_mut()
+            .for_each(|log| log.writes.retain(|it| it.version >= version));
         (self.floor, history.condition) = (version, condition);
-    }
-
-    /// Reverts the writes of dotted keys above `version` into the objects that `action` changes,
-    /// and returns them in version order.
-    fn revert_dotted_writes(
-        &mut self,
-        action: Action,
-        version: WriteVersion,
-    ) -> Result<Vec<(WriteVersion, RawField<'a>)>, ApiError> {
-        if version >= self.newest || self.dotted_writes.is_empty() && !self.editor.has_dotted_keys {
-            return Ok(Vec::new());
-        }
-        let names = match action {
-            Action::Update(row) => Some(foldhash::HashSet::from_iter(
-                iterate_fields(row).map(|field| get_top_level_name(field.key)),
-            )),
-            _ => None,
-        };
-        let is_changed =
-            |key: &str| names.as_ref().is_none_or(|names| names.contains(get_top_level_name(key)));
-        // A dotted key beside its object stays there, unless the update sets one of its parents.
-        // One beside an array also outlasts a new array that lacks its path.
-        let mut kept_keys = foldhash::HashSet::default();
-        if let Action::Update(row) = action {
-            let values =
-                foldhash::HashMap::from_iter(iterate_fields(row).map(|it| (it.key, it.value)));
-            kept_keys.extend(self.editor.iterate_keys().map(|(key, _)| key).filter(|key| {
-                let name = get_top_level_name(key);
-                let mut parents = iterate_parent_paths(key)
-                    .filter_map(|parent| Some((values.get(parent)?, &key[parent.len() + 1..])));
-                if self.editor.has_array(name) {
-                    parents.all(|(value, path)| {
-                        value.starts_with('[') && !has_nested_path(value, path)
-                    })
-                } else {
-                    self.editor.has_object(name) && parents.next().is_none()
-                }
-            }));
-        }
-        // A deletion adds no object that could absorb a dotted key, so the key keeps its position.
-        let is_reverted = |key: &str| {
-            !matches!(action, Action::Delete) && is_changed(key) && !kept_keys.contains(key)
-        };
-        let mut writes = self.editor.extract_dotted_keys(version, is_reverted);
-        for (key, object) in &mut self.dotted_writes {
-            if object.base > version || !is_changed(key) {
-                continue;
-            }
-            if object.dropped > version {
-                let cause = format!(
-                    "is older than updates of more than {MAX_DOTTED_WRITE_COUNT} dotted keys in `{key}`"
-                );
-                return Err(create_order_error(format!("the write to `{}` {cause}", self.id)));
-            }
-            let newer = object.writes.extract_if(.., |_, write| write.0 > version);
-            writes.extend(newer.map(|(key, (version, value))| (version, RawField { key, value })));
-            let older = object.writes.values().map(|write| write.0);
-            self.editor.set_version(key, older.fold(object.base.max(object.dropped), Ord::max));
-        }
-        writes.sort_by_key(|(version, _)| *version);
-        Ok(writes)
     }
 
     /// Returns the states that the filters of `group` read from `version` on, unless `action`
@@ -534,45 +468,24 @@ impl FilterMatch<'_> {
 }
 
 /// Records the value that one member of an update replaces, or the member itself if it is outdated.
-fn record_change<'a>(
-    rules: &WriteRules,
-    history: &mut History,
-    dotted_writes: &mut DottedWriteMap<'a>,
-    change: FieldChange<'a, '_>,
-) {
-    let FieldChange { field, version, stored, is_outdated, has_shadowed_keys } = change;
-    let key = stored.map_or(field.key, |(key, _)| key);
-    if has_recorded_values(&rules.schema.settings, key) {
-        match stored {
-            _ if has_shadowed_keys && !is_outdated => history.forget_values(key, version),
-            Some((_, stored)) if is_outdated && stored.version > version => {
-                let is_whole = key == field.key;
-                let value =
-                    if is_whole { PastValue::from_json(field.value) } else { PastValue::Unknown };
-                history.record_late_value(key, (version, value), stored.version);
-            }
-            Some((_, stored)) if !is_outdated && stored.version < version => {
-                history.record_replaced_value(key, (stored.version, stored.copy_value()), version);
-            }
-            _ => {}
-        }
-    }
+fn record_past_value(settings: &Settings, history: &mut History, change: &FieldChange) {
+    let FieldChange { field, version, stored, is_outdated, has_shadowed_keys, .. } = *change;
+    let key = change.get_top_level_key();
+    let create_value = |value: Option<&str>| {
+        value.map_or(PastValue::Unknown, |value| {
+            create_past_value(settings, RawField { key, value })
+        })
+    };
     match stored {
-        _ if is_outdated => {}
-        Some((_, stored)) if key != field.key && !key.contains('.') => {
-            let object = dotted_writes.entry(key).or_insert_with(|| DottedWrites {
-                base: stored.version,
-                dropped: WriteVersion::LOWEST,
-                writes: Default::default(),
-                has_version_2_base: false,
-            });
-            object.writes.retain(|other, _| strip_parent_path(other, field.key).is_none());
-            object.writes.insert(field.key, (version, field.value));
-            if object.writes.len() > MAX_DOTTED_WRITE_COUNT {
-                object.dropped = version;
-                object.writes.clear();
-            }
+        _ if has_shadowed_keys && !is_outdated => history.forget_values(key, version),
+        Some((_, stored)) if is_outdated && stored.version > version => {
+            let value = create_value((key == field.key).then_some(field.value));
+            history.record_late_value(key, (version, value), stored.version);
         }
-        _ => drop(dotted_writes.remove(key)),
+        Some((_, stored)) if !is_outdated && stored.version < version => {
+            let value = create_value(stored.copy_value().as_deref());
+            history.record_replaced_value(key, (stored.version, value), version);
+        }
+        _ => {}
     }
 }

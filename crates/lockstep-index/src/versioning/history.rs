@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::intervals::{PastValue, ValueInterval, WriteLog, insert_write, merge_oldest_intervals};
-use super::{ArrivalRange, WriteVersion};
+use super::{ArrivalRange, DottedWrites, WriteVersion};
 
 /// Most stored intervals of a field.
 const MAX_INTERVAL_COUNT: usize = 3;
@@ -19,48 +19,6 @@ const MAX_TIE_COUNT: usize = 8;
 
 /// Most fields of one document that have intervals.
 const MAX_FIELD_COUNT: usize = 256;
-
-/// The updates by dotted key that a top-level object has received since it was written as a whole.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DottedWrites<Text: Ord> {
-    /// The version at which the object was written as a whole.
-    pub base: WriteVersion,
-    /// Updates up to this version were dropped from `writes`.
-    pub dropped: WriteVersion,
-    /// The version and the JSON value, by escaped dotted key.
-    pub writes: BTreeMap<Text, (WriteVersion, Text)>,
-    /// Whether cluster version 2 wrote `base`. That write may have been one of a dotted key, and it
-    /// removed only the dotted keys whose paths it had in an object. The field can be an array.
-    #[serde(default)]
-    pub has_version_2_base: bool,
-}
-
-impl<Text: Ord> DottedWrites<Text> {
-    pub fn map_text<'a, Output: Ord>(
-        &'a self,
-        map: impl Fn(&'a Text) -> Output,
-    ) -> DottedWrites<Output> {
-        let writes = self.writes.iter();
-        let writes = writes.map(|(key, (version, value))| (map(key), (*version, map(value))));
-        DottedWrites {
-            base: self.base,
-            dropped: self.dropped,
-            writes: writes.collect(),
-            has_version_2_base: self.has_version_2_base,
-        }
-    }
-}
-
-/// The last object of a top-level field that now has another kind of value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ReplacedObject {
-    pub written: WriteVersion,
-    /// The newest write that was removed with the object.
-    pub newest_removed: WriteVersion,
-    /// The bounds of the version of the value that replaced the object, both inclusive.
-    pub min_end: WriteVersion,
-    pub max_end: WriteVersion,
-}
 
 /// The value of one path that made a document match a filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +56,7 @@ pub(crate) struct History {
     pub unknown_below: WriteVersion,
     /// The ascending intervals of the fields that have columns, by escaped key.
     pub values: BTreeMap<String, Vec<ValueInterval>>,
-    /// By escaped key.
+    /// By escaped top-level name.
     pub dotted_writes: BTreeMap<String, DottedWrites<String>>,
     pub condition: Option<FloorCondition>,
     /// The version and the hash of the oldest and the newest filtered `PUT` feeds that named the
@@ -110,20 +68,16 @@ pub(crate) struct History {
     pub ties: Vec<(WriteVersion, ArrivalRange)>,
     /// The newest version at which a filter may have read a value that an equal version replaced.
     pub overwritten_tie: WriteVersion,
-    /// By escaped key.
+    /// The newest write of cluster version 2. Its objects may have changed by dotted keys, and they
+    /// removed only the dotted keys whose paths they had. Its arrays removed none.
     #[serde(default)]
-    pub replaced_objects: BTreeMap<String, ReplacedObject>,
+    pub version_2_end: Option<WriteVersion>,
 }
 
 impl History {
-    /// Records that cluster version 2 last changed the object or array `key` at `version`.
-    pub fn record_version_2_base(&mut self, key: &str, version: WriteVersion) {
-        self.dotted_writes.entry(key.to_owned()).or_insert(DottedWrites {
-            base: version,
-            dropped: WriteVersion::LOWEST,
-            writes: BTreeMap::new(),
-            has_version_2_base: true,
-        });
+    /// Whether cluster version 2 may have applied a write with `version`.
+    pub fn overlaps_version_2(&self, version: WriteVersion) -> bool {
+        self.version_2_end >= Some(version)
     }
 
     pub fn record_tie(&mut self, version: WriteVersion, arrival: u64) {
@@ -181,7 +135,10 @@ impl History {
             candidates.flatten().flatten().map(move |json| (&**key, json))
         });
         let writes = self.dotted_writes.values().flat_map(|object| &object.writes);
-        values.chain(writes.map(|(key, (_, json))| (&**key, &**json)))
+        let removed_keys = writes.clone().flat_map(|write| &write.removed_keys);
+        values
+            .chain(removed_keys.map(|it| (&*it.key, "0")))
+            .chain(writes.map(|write| (&*write.key, &*write.value)))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -317,6 +274,7 @@ impl History {
         let update = |version: &mut WriteVersion| *version = map(*version);
         update(&mut self.unknown_below);
         update(&mut self.overwritten_tie);
+        self.version_2_end.iter_mut().for_each(update);
         self.feeds.iter_mut().for_each(|(version, _)| update(version));
         self.feeds.sort_unstable();
         self.ties.iter_mut().for_each(|(version, _)| update(version));
@@ -325,15 +283,10 @@ impl History {
             update(&mut interval.first);
             update(&mut interval.last);
         }
-        for object in self.dotted_writes.values_mut() {
-            update(&mut object.base);
-            update(&mut object.dropped);
-            object.writes.values_mut().for_each(|(version, _)| update(version));
-        }
-        for object in self.replaced_objects.values_mut() {
-            let ReplacedObject { written, newest_removed, min_end, max_end } = object;
-            [written, newest_removed, min_end, max_end].into_iter().for_each(update);
-        }
+        self.dotted_writes
+            .values_mut()
+            .flat_map(DottedWrites::iterate_versions_mut)
+            .for_each(update);
         if let Some(condition) = &mut self.condition {
             update(&mut condition.newest_removed);
             condition.possible_deletion.iter_mut().flatten().for_each(update);

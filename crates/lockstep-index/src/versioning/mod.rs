@@ -2,18 +2,24 @@
 //! document, and the floors of absent ids. docs/documents.md states the rules.
 
 mod arrival;
+mod dotted_writes;
 mod feed_floor;
 mod history;
 mod intervals;
+mod large_objects;
 mod removed_document;
 mod stamp;
 mod state;
 mod value;
 
 pub(crate) use arrival::ArrivalRange;
+pub(crate) use dotted_writes::{DottedWrites, KeyWrite, RemovedKey, ValueKind};
 pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
-pub(crate) use history::{DottedWrites, FloorCondition, History, MatchedValue, ReplacedObject};
+pub(crate) use history::{FloorCondition, History, MatchedValue};
 pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue};
+pub(crate) use large_objects::{
+    are_overlapping, create_past_value, is_large_object, may_omit_paths, prune_object,
+};
 pub(crate) use removed_document::{OmittedNames, RemovedDocument};
 pub(crate) use stamp::Stamp;
 pub(crate) use state::{

@@ -9,7 +9,7 @@ use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::{
     ArrivalRange, FeedFloor, FloorCondition, History, PastValue, SelectionKind, Stamp, VersionKind,
-    WriteVersion, is_default, read_version,
+    WriteVersion, create_past_value, is_default, read_version,
 };
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
@@ -526,21 +526,21 @@ impl VersionRules<'_> {
             return stamp;
         }
         let mut history = std::mem::take(&mut stamp.history);
+        if column_generation.is_none() {
+            history.version_2_end = Some(stamp.get_newest_version());
+        }
         let fields = iterate_fields(document).zip(stamp.iterate_versions());
         for (field, version) in fields.filter(|(_, version)| *version > stamp.floor) {
-            if column_generation.is_none()
-                && field.value.starts_with(['{', '['])
-                && !field.key.contains('.')
-            {
-                history.record_version_2_base(field.key, version);
-            }
             let key = unescape_string(field.key);
             let name = get_top_level_name(&key);
-            let value = match (column_generation, PastValue::from_json(field.value)) {
+            let value = match column_generation {
                 _ if !self.settings.may_have_columns(name) => continue,
-                (None, PastValue::Json(json)) => PastValue::OneOf(vec![Some(json)]),
-                (Some(it), _) if it >= self.state.get_first_column_generation(name) => continue,
-                _ => PastValue::Unknown,
+                None => match create_past_value(self.settings, field) {
+                    PastValue::Json(json) => PastValue::OneOf(vec![Some(json)]),
+                    value => value,
+                },
+                Some(it) if it >= self.state.get_first_column_generation(name) => continue,
+                Some(_) => PastValue::Unknown,
             };
             history.record_gap(field.key, (stamp.floor, version), value);
         }

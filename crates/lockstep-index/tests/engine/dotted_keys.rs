@@ -1,5 +1,7 @@
 //! Updates of dotted keys and of their parents.
 
+mod seeded;
+
 use itertools::Itertools;
 use lockstep_types::WriteMethod::Update;
 use lockstep_types::versions::ENGINE_VERSION;
@@ -81,10 +83,11 @@ fn the_columns_of_a_flat_table_are_independent() {
     }
 }
 
-/// `write` is `DELETE`, `POST` with members, or the members of a `PUT`.
+/// `write` is `DELETE`, `FILTER` with a filter, `POST` with members, or the members of a `PUT`.
 fn create_task(id: usize, write: &str) -> Task {
     match write.strip_prefix("POST") {
         Some(members) => Task::replace_documents(create_row(id, members)),
+        None if write.starts_with("FILTER") => Task::delete_by_filter(&write["FILTER".len()..]),
         None if write == "DELETE" => Task::delete_documents(json!([id])),
         None => Task::update_documents(create_row(id, write)),
     }
@@ -156,7 +159,6 @@ fn no_late_write_to_a_flat_table_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "in the order [0, 2, 1]")]
 fn a_late_dotted_key_is_removed_with_its_nested_object() {
     check_arrival_orders(&[vec![r#""p.eu":{}"#, r#""p.eu.net":1"#, r#""p.eu":null"#]], &[]);
 }
@@ -181,7 +183,6 @@ fn a_repeated_dotted_key_exempts_no_late_write_from_a_filter() {
 }
 
 #[test]
-#[should_panic(expected = "the dotted key remains")]
 fn a_late_object_removes_a_dotted_key_that_ties_with_null() {
     let document =
         apply_versioned_writes(&[(9, r#""p.a":1"#), (9, r#""p":null"#), (8, r#""p":{}"#)]);
@@ -222,7 +223,6 @@ fn a_repeated_dotted_key_below_a_newer_array_is_outdated() {
 }
 
 #[test]
-#[should_panic(expected = "leads through the array")]
 fn a_repeated_dotted_key_below_a_newer_array_without_its_path_is_outdated() {
     let writes = [(7, r#""p.a":1"#), (8, r#""p":[{"a":2}]"#), (9, r#""p":[]"#), (7, r#""p.a":1"#)];
     assert_eq!(apply_versioned_writes(&writes), create_row(1, r#""p":[]"#));
@@ -249,7 +249,6 @@ fn a_late_dotted_key_keeps_the_keys_that_a_replacement_stored_beside_its_object(
 }
 
 #[test]
-#[should_panic(expected = "the dotted key remains")]
 fn a_late_replacement_with_a_key_beside_its_object_removes_a_newer_dotted_key() {
     let writes = [(9, r#""p":null"#), (7, OBJECT_WITH_DOTTED_KEY), (8, r#""p.net":3"#)];
     let expected = create_row(1, r#""p":null,"p.sale":2"#);
@@ -257,7 +256,6 @@ fn a_late_replacement_with_a_key_beside_its_object_removes_a_newer_dotted_key() 
 }
 
 #[test]
-#[should_panic(expected = "the dotted key remains")]
 fn a_late_array_below_null_removes_an_older_dotted_key() {
     let writes = [(7, r#""p.a":1"#), (9, r#""p":null"#), (8, r#""p":[{"a":2}]"#)];
     let expected = create_row(1, r#""p":null"#);
@@ -327,7 +325,6 @@ fn assert_late_feed_succeeds(engine: &TestEngine) {
 }
 
 #[test]
-#[should_panic(expected = "version order cannot be determined")]
 fn a_late_feed_ignores_a_large_object_of_version_2_with_a_newer_dotted_key() {
     let row = format!(r#"POST{},"stock":0"#, format_large_object());
     let writes = [(1, &*row), (5, r#""q.price":2"#)];
@@ -335,14 +332,12 @@ fn a_late_feed_ignores_a_large_object_of_version_2_with_a_newer_dotted_key() {
 }
 
 #[test]
-#[should_panic(expected = "version order cannot be determined")]
 fn a_late_feed_ignores_a_large_object_that_a_newer_write_repeats() {
     let row = format_large_object();
     assert_late_feed_succeeds(&create_upgraded_engine(&[], &[(1, &row), (5, &row)]));
 }
 
 #[test]
-#[should_panic(expected = "an outdated replacement removed a dotted key")]
 fn an_outdated_replacement_keeps_a_dotted_key_below_a_newer_object_of_version_2() {
     let replacement = (1, r#"POST"z":1"#);
     let old_writes = [replacement, (5, r#""p.sale":5"#), (7, r#""p":{"net":7}"#)];
@@ -352,10 +347,81 @@ fn an_outdated_replacement_keeps_a_dotted_key_below_a_newer_object_of_version_2(
 }
 
 #[test]
-#[should_panic(expected = "leads through the array")]
 fn an_outdated_replacement_succeeds_below_a_newer_array_of_version_2() {
     let replacement = (1, r#"POST"p.sale":1"#);
     let old_writes = [replacement, (5, r#""p.count":5"#), (7, r#""p":[{"net":7}]"#)];
     let expected = read_last_document(&create_upgraded_engine(&old_writes, &[]));
     assert_eq!(read_last_document(&create_upgraded_engine(&old_writes, &[replacement])), expected);
+}
+
+#[test]
+fn a_repeated_write_of_version_2_keeps_the_dotted_keys_beside_its_parent() {
+    for [key, parent] in [
+        [r#""p.sale":5"#, r#""p":{"net":7}"#],
+        [r#""p.sale":5"#, r#""p":[{"sale":7}]"#],
+        [r#""eu.p.sale":5"#, r#""eu.p":{"net":7}"#],
+    ] {
+        let old_writes = [(1, r#"POST"z":1"#), (5, key), (7, parent)];
+        let expected = read_last_document(&create_upgraded_engine(&old_writes, &[]));
+        for new_writes in old_writes.into_iter().permutations(3) {
+            let actual = read_last_document(&create_upgraded_engine(&old_writes, &new_writes));
+            assert_eq!(actual, expected, "{new_writes:?}");
+        }
+    }
+}
+
+#[test]
+fn late_writes_reach_an_object_whose_key_has_a_dot() {
+    let writes = vec![r#""eu.p":{}"#, r#""eu.p":{"tax":1}"#, r#""eu.p.sale":2"#, r#""eu.p.net":3"#];
+    assert_eq!(check_arrival_orders(&[writes], &[]), 0);
+}
+
+#[test]
+fn a_dotted_key_below_a_dropped_array_fails() {
+    let arrays = Vec::from_iter((0..20).map(|it| format!(r#""p":[{{"a{it}":1}}]"#)));
+    let writes = Vec::from_iter((10..).zip(arrays.iter().map(String::as_str)));
+    let engine = create_upgraded_engine(&[], &[&writes[..], &writes[..]].concat());
+    let error = engine.apply_task(create_task(1, r#""p.a5":2"#).with_version(5)).error;
+    assert_eq!(error.map(|error| error.code), Some(ErrorCode::InvalidDocumentVersion));
+}
+
+fn export_versions(engine: &TestEngine) -> Vec<u8> {
+    engine.get_index().export_versions(u64::MAX).concat()
+}
+
+#[test]
+fn the_history_of_frequently_updated_keys_does_not_grow() {
+    let updates = [r#""p.a":{}"#, r#""p.a.b":1"#, r#""p.a":null"#, r#""r":[{"a":1}]"#, r#""r":[]"#];
+    let [short, long] = [100, 500].map(|count| {
+        let writes = [r#""p":{}"#].into_iter().chain(updates.into_iter().cycle().take(count));
+        export_versions(&create_upgraded_engine(&[], &Vec::from_iter((100..).zip(writes)))).len()
+    });
+    assert_eq!(short, long);
+}
+
+#[test]
+fn a_late_filter_fails_on_a_member_that_a_large_past_object_lacks() {
+    let row = format_large_object();
+    let engine = create_upgraded_engine(&[], &[(1, &row), (5, &row)]);
+    engine.apply_task(Task::update_settings(
+        json!({ "filterableAttributes": ["q.supplier", "q.text"] }),
+    ));
+    for filter in ["q.text EXISTS", "q.supplier = north"] {
+        let error = engine.apply_task(Task::delete_by_filter(filter).with_version(3)).error;
+        assert_eq!(error.map(|error| error.code), Some(ErrorCode::InvalidDocumentVersion));
+    }
+    assert_late_feed_succeeds(&engine);
+}
+
+/// A known issue. Cluster version 2 stores the same floor for a filter as for a deletion by id.
+#[test]
+#[should_panic(expected = "the late replacement is skipped")]
+fn a_late_replacement_applies_below_a_filter_of_version_2_that_it_does_not_match() {
+    let [by_filter, by_id] = ["FILTERq.supplier = north", "DELETE"].map(|deletion| {
+        create_upgraded_engine(&[(1, r#"POST"q":{"supplier":"north"}"#), (5, deletion)], &[])
+    });
+    assert_eq!(export_versions(&by_filter), export_versions(&by_id));
+    let task = create_task(1, r#"POST"q":{"supplier":"south"}"#).with_version(3);
+    assert_eq!(by_filter.apply_task(task).error, None);
+    assert!(read_last_document(&by_filter).is_some(), "the late replacement is skipped");
 }

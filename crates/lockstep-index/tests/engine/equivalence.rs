@@ -259,9 +259,7 @@ fn batches_of_cluster_version_2_keep_their_rules() {
     run_seeds(2);
 }
 
-/// A known issue: document 28 has `size.width` after `version`.
 #[test]
-#[should_panic(expected = r#":28,\\\"version"#)]
 fn keys_have_the_order_of_the_model_in_seed_1901() {
     run_seed(1901, ENGINE_VERSION);
 }

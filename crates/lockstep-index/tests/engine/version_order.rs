@@ -223,7 +223,7 @@ impl Scenario<'_> {
 }
 
 /// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
-fn read_seed_count() -> u64 {
+pub fn read_seed_count() -> u64 {
     std::env::var("LOCKSTEP_TEST_SEED_COUNT").map_or(300, |count| count.parse().unwrap())
 }
 

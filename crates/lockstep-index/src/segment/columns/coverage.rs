@@ -30,7 +30,7 @@ impl Settings {
         })
     }
 
-    fn iterate_column_patterns(&self) -> impl Iterator<Item = &str> {
+    pub(crate) fn iterate_column_patterns(&self) -> impl Iterator<Item = &str> {
         let patterns = self.filterable_attributes.iter().flat_map(|rule| rule.patterns());
         let paths = patterns.chain(&self.sortable_attributes).chain(&self.distinct_attribute);
         paths

@@ -1,6 +1,7 @@
 //! Finds the keys of an object by prefix or in another case, without a scan for each lookup.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
 
 use super::{Field, Fields};
 
@@ -30,12 +31,22 @@ impl<'a> KeyIndex<'a> {
         }
     }
 
-    /// Lists the indexes of the present keys that begin with `parent` and a dot.
-    pub fn list_dotted_keys(&mut self, fields: &Fields<'a>, parent: &str) -> Vec<usize> {
+    /// Iterates over the indexes of the keys that begin with `parent` and a dot. Some may be removed.
+    pub fn iterate_dotted_keys(
+        &mut self,
+        fields: &Fields<'a>,
+        parent: &str,
+    ) -> impl Iterator<Item = usize> {
         self.add_new_keys(fields);
         // `/` follows `.` in ASCII.
         let (start, end) = (format!("{parent}."), format!("{parent}/"));
-        let indexes = self.indexes_by_key.range(&*start..&*end).map(|(_, index)| *index);
+        let bounds = (Bound::Included(&*start), Bound::Excluded(&*end));
+        self.indexes_by_key.range::<str, _>(bounds).map(|(_, index)| *index)
+    }
+
+    /// Lists the indexes of the present keys that begin with `parent` and a dot.
+    pub fn list_dotted_keys(&mut self, fields: &Fields<'a>, parent: &str) -> Vec<usize> {
+        let indexes = self.iterate_dotted_keys(fields, parent);
         let (present, removed): (Vec<_>, _) =
             indexes.partition(|&index| fields[index].is_present());
         for index in removed {

@@ -9,10 +9,14 @@ use std::collections::BTreeSet;
 use lockstep_types::ApiError;
 
 use super::VersionedDocument;
+use super::key_log::{create_placeholder, encode_log};
 use crate::update::decision::{Action, Write, WriteResult};
 use crate::update::past_state::{PastState, has_recorded_values, hash_path_value, overlaps_path};
-use crate::versioning::{MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion};
-use crate::{RawField, Settings, iterate_fields, push_field, unescape_string};
+use crate::versioning::{
+    MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion, is_large_object,
+    prune_object,
+};
+use crate::{RawField, get_top_level_name, push_field, unescape_string};
 
 /// Most bytes of the values that a floor's filter reads, and of the other kept values.
 const MAX_KEPT_BYTES: usize = 4096;
@@ -22,34 +26,6 @@ const PLACEHOLDER_PREFIX: &str = "\\u0000";
 
 /// Decoding this many bytes of a [`RemovedDocument`] counts as visiting one field.
 const BYTES_PER_FIELD: usize = 32;
-
-fn is_large_object(value: &str) -> bool {
-    value.starts_with('{') && value.len() > MAX_PAST_VALUE_BYTES
-}
-
-/// Returns `object`, which is at `path`, without the members that have no column or exceed
-/// `MAX_PAST_VALUE_BYTES`. Appends their paths to `omitted_paths`.
-fn prune_object(
-    settings: &Settings,
-    path: &str,
-    object: &str,
-    omitted_paths: &mut Vec<String>,
-) -> String {
-    let mut json = "{}".to_owned();
-    for RawField { key, value } in iterate_fields(object) {
-        let path = format!("{path}.{}", unescape_string(key));
-        let has_columns = settings.may_overlap_columns(&path);
-        if has_columns && is_large_object(value) {
-            let value = &prune_object(settings, &path, value, omitted_paths);
-            push_field(&mut json, RawField { key, value });
-        } else if has_columns && value.len() <= MAX_PAST_VALUE_BYTES {
-            push_field(&mut json, RawField { key, value });
-        } else {
-            omitted_paths.push(path);
-        }
-    }
-    json
-}
 
 impl VersionedDocument<'_> {
     /// Returns the encoded [`RemovedDocument`] for a floor whose filter reads `paths`.
@@ -87,15 +63,19 @@ impl VersionedDocument<'_> {
             if !is_recorded && version > self.floor {
                 history.record_gap(key, (self.floor, version), PastValue::Unknown);
             }
-            if let Some(object) = self.dotted_writes.get(key) {
-                let mut object = object.map_text(|it| it.to_string());
-                for (key, (_, value)) in &mut object.writes {
-                    if !is_read && value.len() > MAX_PAST_VALUE_BYTES {
-                        omitted_names.insert_path(&unescape_string(key));
-                        "null".clone_into(value);
+            let name = get_top_level_name(key);
+            if let Some(log) = self.dotted_writes.get(name)
+                && !history.dotted_writes.contains_key(name)
+            {
+                let (mut log, is_read) =
+                    (encode_log(log), paths.iter().any(|path| overlaps_path(name, path)));
+                for write in &mut log.writes {
+                    if !is_read && write.value.len() > MAX_PAST_VALUE_BYTES {
+                        omitted_names.insert_path(&unescape_string(&write.key));
+                        write.value = create_placeholder(&write.value);
                     }
                 }
-                history.dotted_writes.insert(key.to_owned(), object);
+                history.dotted_writes.insert(name.to_owned(), log);
             }
         }
         let mut omitted_versions = BTreeSet::from_iter(self.editor.iterate_versions());

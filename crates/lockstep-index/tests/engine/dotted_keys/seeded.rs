@@ -1,0 +1,248 @@
+//! Seeded models of the writes to `p` and the keys below it, with every kind of value.
+
+use itertools::Itertools;
+use lockstep_index::iterate_parent_paths;
+use lockstep_types::versions::ENGINE_VERSION;
+use lockstep_types::{ErrorCode, IndexOperation};
+use rand::prelude::*;
+use serde_json::{Map, Value, json};
+
+use super::{create_row, create_task, read_last_document};
+use crate::harness::{INDEX_UID, Task, TestEngine};
+use crate::version_order::read_seed_count;
+
+/// A version, and the argument of `create_task`.
+type Write = (usize, String);
+
+/// Every number in the members is `number`.
+fn generate_members(random: &mut StdRng, number: usize) -> String {
+    let keys = ["p", "p", "p", "p.a", "p.a", "p.b", "p.a.a", "p.a.b"];
+    let values = [
+        "N",
+        "N",
+        "N",
+        "null",
+        "{}",
+        r#"{"a":N}"#,
+        r#"{"b":N}"#,
+        r#"{"a":{"b":N}}"#,
+        "[N]",
+        r#"[{"a":N}]"#,
+        r#"[{"a":{"b":N},"b":N}]"#,
+    ];
+    let count = *[1, 1, 1, 2].choose(random).unwrap();
+    let keys = Vec::from_iter((0..count).map(|_| *keys.choose(random).unwrap()).unique());
+    let members = keys.iter().map(|key| format!(r#""{key}":{}"#, values.choose(random).unwrap()));
+    members.format(",").to_string().replace('N', &number.to_string())
+}
+
+fn generate_write(random: &mut StdRng, number: usize) -> String {
+    match random.random_range(0..16) {
+        0 => "DELETE".to_owned(),
+        1 | 2 => format!("POST{}", generate_members(random, number)),
+        _ => generate_members(random, number),
+    }
+}
+
+/// Such an update fails unless the index knows that the key was already stored beside the array.
+fn has_key_below_array(write: &str) -> bool {
+    let row: Map<_, _> = serde_json::from_str(&format!("{{{write}}}")).unwrap_or_default();
+    let mut parents = row.keys().flat_map(|key| iterate_parent_paths(key));
+    parents.any(|parent| row.get(parent).is_some_and(Value::is_array))
+}
+
+fn reset_index(engine: &TestEngine, version_attribute: Option<&str>, is_filterable: bool) {
+    let attributes = Vec::from_iter(is_filterable.then_some("p"));
+    let settings =
+        json!({ "versionAttribute": version_attribute, "filterableAttributes": attributes });
+    let deletion = Task::new(IndexOperation::DeleteIndex { index_uid: INDEX_UID.into() }, "");
+    engine
+        .try_apply_batch(&[
+            deletion,
+            Task::update_settings(settings),
+            create_task(0, r#""p":{"a":-1,"b":-1}"#),
+        ])
+        .unwrap();
+}
+
+fn apply_write(engine: &TestEngine, (version, write): &Write) -> Option<ErrorCode> {
+    engine.apply_task(create_task(1, write).with_version(version)).error.map(|error| error.code)
+}
+
+/// Returns the result of `writes` in version order, unless one of them leads through an array.
+fn compute_expectation(reference: &TestEngine, writes: &[&Write]) -> Option<Option<Value>> {
+    // Without versions, a row that creates a document is not merged.
+    let creation = Task::update_documents(json!({ "id": 1 }));
+    let writes = writes.iter().sorted_by_key(|(version, _)| *version);
+    let tasks = writes.flat_map(|(_, write)| {
+        write.starts_with('"').then(|| creation.clone()).into_iter().chain([create_task(1, write)])
+    });
+    reset_index(reference, None, true);
+    let outcomes = reference.try_apply_batch(&Vec::from_iter(tasks)).unwrap().outcomes;
+    outcomes.iter().all(|outcome| outcome.error.is_none()).then(|| read_last_document(reference))
+}
+
+/// Delivers `write_count` writes with `version_count` versions in a random order, and some twice.
+fn run_seeds(write_count: usize, version_count: usize, filter_probability: f64) -> f64 {
+    let (engine, reference) = (TestEngine::new(), TestEngine::new());
+    let (mut task_count, mut refused_count) = (0, 0);
+    for seed in 0..read_seed_count() {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut writes = Vec::from_iter((0..write_count).map(|index| {
+            let write = match random.random_bool(filter_probability) {
+                true => {
+                    let path = ["p", "p.a", "p.b", "p.a.b"].choose(random).unwrap();
+                    format!("FILTER{path} >= {}", random.random_range(0..=index))
+                }
+                false => generate_write(random, index),
+            };
+            (index * version_count / write_count + 1, write)
+        }));
+        writes.extend_from_within(random.random_range(0..write_count - 1)..);
+        writes.truncate(write_count + 2);
+        writes.shuffle(random);
+        reset_index(&engine, Some("v"), filter_probability > 0.0 || seed % 2 == 0);
+        let mut accepted = Vec::new();
+        for write in &writes {
+            accepted.push(write);
+            let Some(expected) = compute_expectation(&reference, &accepted) else {
+                accepted.pop();
+                continue;
+            };
+            task_count += 1;
+            let (error, history) = (apply_write(&engine, write), format_writes(&accepted));
+            if let Some(code) = error {
+                assert!(
+                    code == ErrorCode::InvalidDocumentVersion || has_key_below_array(&write.1),
+                    "seed {seed}: {history} gives {code:?}"
+                );
+                accepted.pop();
+                refused_count += 1;
+                continue;
+            }
+            let actual = read_last_document(&engine);
+            assert!(
+                actual == expected,
+                "seed {seed}: {history} gives {} instead of {}",
+                json!(actual),
+                json!(expected)
+            );
+        }
+    }
+    println!("{refused_count} of {task_count} tasks failed");
+    f64::from(refused_count) / f64::from(task_count)
+}
+
+fn format_writes(writes: &[&Write]) -> String {
+    writes.iter().map(|(version, write)| format!("{write} at {version}")).join("; ")
+}
+
+#[test]
+fn nested_writes_give_the_result_of_version_order() {
+    assert!(run_seeds(6, 6, 0.0) < 0.01 && run_seeds(24, 24, 0.0) < 0.01);
+}
+
+#[test]
+fn nested_writes_with_equal_versions_give_the_result_of_version_order() {
+    assert!(run_seeds(8, 3, 0.0) < 0.01);
+}
+
+#[test]
+fn nested_writes_and_filters_give_the_result_of_version_order() {
+    assert!(run_seeds(7, 7, 0.2) < 0.15);
+}
+
+#[test]
+fn the_late_rows_of_one_payload_give_the_result_of_version_order() {
+    let (engine, reference) = (TestEngine::new(), TestEngine::new());
+    let mut refused_count = 0;
+    for seed in 0..read_seed_count() * 4 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut writes = Vec::from_iter((1..8).map(|it| (it, generate_members(random, it))));
+        writes.shuffle(random);
+        let writes = Vec::from_iter(&writes);
+        let mut expectations = (1..8).map(|end| compute_expectation(&reference, &writes[..end]));
+        let Some(Some(mut expected)) = expectations.try_fold(None, |_, expected| expected) else {
+            continue;
+        };
+        expected["v"] = json!(7);
+        reset_index(&engine, Some("v"), seed % 2 == 0);
+        let rows = writes
+            .iter()
+            .map(|(version, write)| create_row(1, &format!(r#"{write},"v":{version}"#)));
+        if engine.apply_task(Task::update_documents(Value::from_iter(rows))).error.is_some() {
+            refused_count += 1;
+            continue;
+        }
+        let (actual, history) = (json!(read_last_document(&engine)), format_writes(&writes));
+        assert!(actual == expected, "seed {seed}: {history} gives {actual} instead of {expected}");
+    }
+    assert!(refused_count * 25 <= read_seed_count() * 4, "{refused_count} tasks failed");
+}
+
+/// Lists the dotted path and the value of each number in `value` that exceeds `version`.
+fn list_newer_numbers(path: &str, value: &Value, version: usize) -> Vec<(String, u64)> {
+    match value {
+        Value::Object(members) => (members.iter())
+            .flat_map(|(key, value)| list_newer_numbers(&format!("{path}.{key}"), value, version))
+            .sorted()
+            .dedup()
+            .collect(),
+        Value::Array(values) => {
+            values.iter().flat_map(|value| list_newer_numbers(path, value, version)).collect()
+        }
+        _ => Vec::from_iter(
+            value.as_u64().filter(|it| *it > version as u64).map(|it| (path.to_owned(), it)),
+        ),
+    }
+}
+
+#[test]
+fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_2() {
+    let mut engine = TestEngine::new();
+    for seed in 0..read_seed_count() * 4 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (old_count, new_count) = (random.random_range(1..6), random.random_range(0..3));
+        let versions = 3..3 + old_count + new_count;
+        let mut writes = Vec::from_iter(versions.map(|it| (it, generate_write(random, it))));
+        if random.random_bool(0.5) {
+            writes[..old_count].shuffle(random);
+        }
+        engine.engine_version = 2;
+        reset_index(&engine, Some("v"), seed % 2 == 0);
+        let (mut applied, mut outdated) = (Vec::new(), Vec::new());
+        for (index, write) in writes.iter().enumerate() {
+            engine.engine_version = if index < old_count { 2 } else { ENGINE_VERSION };
+            let outcome = engine.apply_task(create_task(1, &write.1).with_version(write.0));
+            let details: Value = outcome.details_json.as_deref().unwrap_or("{}").parse().unwrap();
+            if outcome.error.is_none() {
+                applied.push(write);
+                outdated.extend((details["outdatedDocuments"] != 1).then_some(write));
+            }
+        }
+        engine.engine_version = ENGINE_VERSION;
+        let oldest = (2, generate_write(random, 2));
+        outdated.push(&oldest);
+        outdated.retain(|(_, write)| !has_key_below_array(write));
+        outdated.shuffle(random);
+        let stored = list_newer_numbers("", &json!(read_last_document(&engine)), 0);
+        for write in outdated {
+            let list_numbers =
+                || list_newer_numbers("", &json!(read_last_document(&engine)), write.0);
+            let mut expected = list_numbers();
+            applied.push(write);
+            let (error, actual) = (apply_write(&engine, write), list_numbers());
+            // An outdated write may remove what only another outdated write has added.
+            expected.retain(|number| stored.contains(number) || actual.contains(number));
+            let history = format!(
+                "seed {seed}, upgraded after {}: {}",
+                old_count + 2,
+                format_writes(&applied)
+            );
+            assert!(
+                error.is_none() && actual == expected,
+                "{history} gives {error:?} and {actual:?} instead of {expected:?}"
+            );
+        }
+    }
+}
