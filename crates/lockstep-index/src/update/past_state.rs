@@ -6,8 +6,8 @@ use itertools::Itertools;
 
 use super::editor::DocumentEditor;
 use crate::versioning::{
-    DottedWrites, History, KeyWrite, MatchedValue, OmittedNames, PastValue, ValueKind,
-    WriteVersion, are_overlapping, may_omit_paths,
+    DottedWrites, History, KeyWrite, MatchedValue, OmittedNames, PastValue, WriteVersion,
+    are_overlapping, may_omit_paths,
 };
 use crate::{
     RawField, Settings, get_top_level_name, is_path_within, iterate_fields, push_field,
@@ -83,15 +83,10 @@ pub(super) fn overlaps_path(key: &str, path: &str) -> bool {
     are_overlapping(&unescape_string(key), path)
 }
 
-/// A scalar that replaces another one leaves the dotted keys below it alone.
-fn may_change_paths(write: &KeyWrite<&str>, paths: &[String]) -> bool {
+/// Whether the value at `path` after `write` is independent of older writes.
+fn determines_path(write: &KeyWrite<&str>, path: &str) -> bool {
     let key = unescape_string(write.key);
-    match (write.old_kind, write.gap) {
-        (ValueKind::Scalar, None) if !write.value.starts_with(['{', '[']) => {
-            paths.iter().any(|path| is_path_within(&key, path))
-        }
-        _ => paths.iter().any(|path| are_overlapping(&key, path)),
-    }
+    key == path || is_path_within(path, &key) && write.value.starts_with(['{', '['])
 }
 
 /// Whether the history records the values of the escaped `key`.
@@ -138,7 +133,7 @@ impl<'a> Timeline<'a, '_> {
             let Some((log, base)) = log.and_then(|log| Some((log, log.base?))) else {
                 return (key, version);
             };
-            let writes = log.writes.iter().filter(|it| may_change_paths(it, paths) && it.is_nested);
+            let writes = log.writes.iter().filter(|it| is_read(it.key) && it.is_nested);
             (key, writes.map(|it| it.version).fold(base.max(log.dropped), Ord::max).min(version))
         })
     }
@@ -209,9 +204,20 @@ impl<'a> Timeline<'a, '_> {
             _ => "{}".to_owned(),
         };
         let create_value = |path: &String| {
-            let get_since = |(key, current)| match current <= version {
-                true => current,
-                false => self.history.find_value(key, version).1,
+            let get_since = |(key, current)| {
+                let since = match current <= version {
+                    true => current,
+                    false => self.history.find_value(key, version).1,
+                };
+                // A dotted key at `since` may have changed only a part of the field.
+                let Some(log) = self.dotted_writes.get(get_top_level_name(key)) else {
+                    return since;
+                };
+                let writes =
+                    log.writes.iter().filter(|it| it.key == key || determines_path(it, path));
+                let versions = writes.map(|write| write.version).chain(log.base);
+                let is_partial = log.writes.iter().any(|it| it.is_nested && it.version <= since);
+                versions.filter(|written| is_partial && *written <= since).max().unwrap_or(since)
             };
             let since = self.iterate_keys(std::slice::from_ref(path)).map(get_since).min();
             let hash = hash_path_value(&state, path).unwrap_or(0);

@@ -425,3 +425,31 @@ fn a_late_replacement_applies_below_a_filter_of_version_2_that_it_does_not_match
     assert_eq!(by_filter.apply_task(task).error, None);
     assert!(read_last_document(&by_filter).is_some(), "the late replacement is skipped");
 }
+
+#[test]
+fn a_dotted_key_hides_no_late_object_from_a_filter_that_has_deleted_the_document() {
+    let stored = (1, r#"POST"q":{"supplier":"north"}"#);
+    let deletion = (7, "FILTERq.supplier = north");
+    for updates in [
+        &[(6, r#""q.supplier.id":1"#)][..],
+        &[(6, r#""q.price":1"#), (9, r#""q.supplier":"east""#)],
+    ] {
+        let engine = create_upgraded_engine(&[], &[&[stored], updates, &[deletion]].concat());
+        let task = create_task(1, r#"POST"q":{"supplier":"south"},"z":1"#).with_version(5);
+        let is_refused = engine.apply_task(task).error.is_some();
+        assert!(is_refused || json!(read_last_document(&engine))["z"] == 1, "{updates:?}");
+    }
+}
+
+/// A known issue. Cluster version 2 did not record that `p` was an object.
+#[test]
+#[should_panic(expected = "the dotted key is restored")]
+fn a_repeated_dotted_key_stays_removed_with_its_object_of_version_2() {
+    let key = (2, r#""p.net":2"#);
+    let engine = create_upgraded_engine(&[(1, r#""p":{}"#), key, (3, r#""p":null"#)], &[key]);
+    assert_eq!(
+        read_last_document(&engine),
+        Some(create_row(1, r#""p":null"#)),
+        "the dotted key is restored"
+    );
+}

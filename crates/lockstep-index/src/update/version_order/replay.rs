@@ -50,6 +50,12 @@ impl<'a> NewerWrites<'a> {
         indexes.flatten().filter(move |index| **index >= start).map(|index| &self.entries[*index].0)
     }
 
+    /// Whether `key` is outdated instead of invalid if it leads through an array before `start`.
+    fn skips_key_below_array(&self, key: &str, start: usize) -> bool {
+        self.removes_key(key, start)
+            || self.overlaps_version_2 && self.iterate_parents(key, start).next().is_some()
+    }
+
     /// Whether an entry from `start` on removes `key`, wherever that is stored.
     fn removes_key(&self, key: &str, start: usize) -> bool {
         self.iterate_parents(key, start).any(|parent| {
@@ -292,12 +298,13 @@ impl<'a> VersionedDocument<'a> {
         replay: &mut Replay<'a>,
     ) -> Result<(Vec<&'a str>, (bool, bool)), ApiError> {
         let tied_keys = self.collect_tied_keys(row, version);
+        // The row may replace the object that one of its keys has entered.
+        for field in iterate_fields(row).filter(|field| tied_keys.contains(field.key)) {
+            self.check_gaps(&replay.writes, (field.key, version), 0)?;
+        }
         let Self { rules, editor, history, dotted_writes, .. } = self;
         let (Replay { writes, fields, .. }, settings) = (replay, &rules.schema.settings);
-        let is_removed = |key: &str| {
-            writes.removes_key(key, 0)
-                || writes.overlaps_version_2 && writes.iterate_parents(key, 0).next().is_some()
-        };
+        let is_removed = |key: &str| writes.skips_key_below_array(key, 0);
         let mut applied_keys = Vec::new();
         let outcome = rules.merge_update(editor, (row, version), is_removed, |change| {
             let key = change.get_top_level_key();
@@ -348,7 +355,7 @@ impl<'a> VersionedDocument<'a> {
                 fields.placeholders.insert(key);
             } else if is_below_array
                 && write.removed_keys.is_empty()
-                && writes.removes_key(key, next_index)
+                && writes.skips_key_below_array(key, next_index)
             {
                 continue;
             }
