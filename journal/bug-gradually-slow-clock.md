@@ -24,6 +24,18 @@ the one with the lower rate. Both end when another voter answers. The expected f
 `two_clocks_with_a_high_rate_move_no_timestamp_of_a_bare_majority` and
 `clock_with_a_low_rate_among_two_running_voters_of_three_moves_no_timestamp`.
 
+## Backward steps among two running voters
+
+**Found by** a fixer who wrote the proof below, which does not cover this case.
+
+**Symptom and cause.** With two of three voters restarted, timestamps followed a wall clock that stepped back by 1 s
+every 1.5 s, because the median of two samples was always the lower one.
+
+**Fix.** A wall clock that loses over 10% against its own boot clock is known to be wrong. While that puts the lower
+median behind the known time, the known time follows the upper one. There is no cost in speed.
+
+**Test.** `clock_with_small_steps_among_two_running_voters_of_three_moves_no_timestamp`.
+
 ## Proof that no protocol passes those two tests
 
 **The promises in conflict.** *Progress:* a connected majority acknowledges writes, and each response has its

@@ -3,6 +3,7 @@
 //! Every node samples the clocks of the voters and extrapolates each sample on its own boot clock.
 //! The cluster time is the median. The samples also tell how long a request took to reach the leader.
 
+mod backward_steps;
 mod drift;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use self::backward_steps::BackwardStepDetector;
 use self::drift::SampleHistory;
 use crate::consensus::{ClusterView, Consensus};
 
@@ -128,6 +130,7 @@ pub(crate) struct ClusterClock {
     logged_time: AtomicU64,
     /// An earlier cluster time with its local boot time, possibly from an earlier process.
     known_time: Mutex<Option<(TimestampMicros, Duration)>>,
+    backward_steps: Mutex<BackwardStepDetector>,
 }
 
 impl ClusterClock {
@@ -146,6 +149,7 @@ impl ClusterClock {
             refresh_lock: Default::default(),
             logged_time,
             known_time: Mutex::default(),
+            backward_steps: Mutex::default(),
         });
         let service = this.clone();
         this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
@@ -207,9 +211,22 @@ impl ClusterClock {
         let elapsed = self.clock.get_boot_time().saturating_sub(known_at);
         let expected = known_time + elapsed.as_micros() as u64;
         let max_drift = (SAMPLE_INTERVAL / CLOCK_RATE_ERROR_DIVISOR).as_micros() as u64;
-        let median = times[(times.len() - 1) / 2];
+        let (lower_median, upper_median) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+        let has_step = self.detect_backward_step(lower_median + max_drift < expected);
+        let median = if has_step { upper_median } else { lower_median };
         let is_continuous = median.abs_diff(expected) <= time.abs_diff(expected) + max_drift;
         if is_continuous { time.max(median) } else { time }
+    }
+
+    /// Whether a wall clock has stepped back since `is_median_behind` was last `false`. A step that
+    /// leaves the median at the known time is the correction of a fast clock.
+    fn detect_backward_step(&self, is_median_behind: bool) -> bool {
+        let mut detector = self.backward_steps.lock();
+        if !is_median_behind {
+            *detector = BackwardStepDetector::default();
+        }
+        let samples = self.samples.lock();
+        detector.record_readings(samples.values().map(|sample| sample.0).chain([self.read_clock()]))
     }
 
     /// A lower bound of the cluster time that depends on no wall clock.

@@ -168,3 +168,16 @@ fn two_clocks_with_a_high_rate_move_no_timestamp_of_a_bare_majority() {
 fn clock_with_a_low_rate_among_two_running_voters_of_three_moves_no_timestamp() {
     run_cluster(3, |simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1], -0.09, 0));
 }
+
+#[test]
+fn clock_with_small_steps_among_two_running_voters_of_three_moves_no_timestamp() {
+    run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[1], 0.0, -1_000_000));
+    run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[0], 0.0, -400_000));
+    run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[1], 0.0, 700_000));
+}
+
+#[test]
+fn clock_with_a_high_rate_among_two_running_voters_of_three_moves_no_timestamp() {
+    run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[0], 0.09, 0));
+    run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[1], 0.09, 0));
+}
