@@ -153,8 +153,8 @@ fn prepared_payload_is_released_while_it_is_retained() {
     });
 }
 
-/// Concurrent moves would fill the queue of a disk that completes one fsync at a time.
-fn assert_sequential_moves(
+/// Stores 30 payloads in the journal of `followers[0]`, which retains them for `followers[1]`.
+fn store_retained_payloads(
     simulation: &mut Simulation,
     leader: usize,
     followers: &[usize],
@@ -171,9 +171,13 @@ fn assert_sequential_moves(
         simulation.run_for_millis(write_interval_millis);
     }
     simulation.run_for_millis(5000);
-    *simulation.get_process(followers[0]).executor.max_job_millis.lock() = 200;
-    let count_files = |simulation: &crate::simulation::Simulation| {
-        let image = simulation.hosts[followers[0]].disk.lock_image();
+}
+
+/// Concurrent moves would fill the queue of a disk that completes one fsync at a time.
+fn assert_sequential_moves(simulation: &mut Simulation, index: usize) {
+    *simulation.get_process(index).executor.max_job_millis.lock() = 200;
+    let count_files = |simulation: &Simulation| {
+        let image = simulation.hosts[index].disk.lock_image();
         image.list_files(crate::config::PAYLOAD_DIRECTORY).count()
     };
     simulation.wait_until(|simulation| count_files(simulation) > 0);
@@ -184,13 +188,19 @@ fn assert_sequential_moves(
 #[test]
 fn retained_payloads_leave_the_journal_one_at_a_time() {
     super::run_cluster(3, |simulation, leader, followers| {
-        assert_sequential_moves(simulation, leader, followers, 128, 0)
+        store_retained_payloads(simulation, leader, followers, 128, 0);
+        assert_sequential_moves(simulation, followers[0]);
     });
 }
 
+/// After a restart, all records are due at once.
 #[test]
 fn retained_payloads_leave_a_nearly_full_journal_one_at_a_time() {
     super::run_cluster(3, |simulation, leader, followers| {
-        assert_sequential_moves(simulation, leader, followers, 32, 30)
+        store_retained_payloads(simulation, leader, followers, 32, 30);
+        simulation.kill_process(followers[0]);
+        simulation.start_hosts(&followers[..1]);
+        simulation.run_for_millis(5000);
+        assert_sequential_moves(simulation, followers[0]);
     });
 }
