@@ -12,3 +12,6 @@ The manual calls both text.
 **Test.** `a_quoted_identifier_equals_no_json_number`, and `version_2_filters`.
 
 **Cost.** None.
+
+**Regression.** The first fix took any `e` for an exponent, so `price = "12.50 EUR"` missed 12.5. An independent
+model tester of the fix found that. Only a literal in exponent notation now counts.

@@ -161,6 +161,8 @@ fn execute_federation<'a>(
     } else {
         total_hits.saturating_sub(removed_count)
     };
+    // With `offset` and `limit`, each query of an index can give `maxTotalHits` hits.
+    let total_hits = total_hits.max(hits.len().min(hit_range.end));
 
     output.extend_from_slice(br#"{"hits":["#);
     let page = hits.iter().take(hit_range.end).skip(hit_range.start);

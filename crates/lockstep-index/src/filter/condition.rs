@@ -89,8 +89,10 @@ impl Literal {
         let text = normalize_facet_text(text);
         let number = Number::parse(&text).or_else(|| Number::from_text(&text));
         let timestamp = normalize_timestamp(&text);
-        let has_unsigned_exponent =
-            text.contains('e') && !text.contains("e+") && !text.contains("e-");
+        let has_unsigned_exponent = text.contains('e')
+            && Number::parse(&text).is_some()
+            && !text.contains("e+")
+            && !text.contains("e-");
         Self {
             number,
             is_identifier: number.is_some()

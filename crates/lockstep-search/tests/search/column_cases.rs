@@ -369,6 +369,8 @@ fn a_quoted_identifier_equals_no_json_number() {
             ("value = 1.457.429.192", &[4]),
             ("value = '1.2E+04'", &[2]),
             ("value = '12000'", &[2]),
+            ("value = '12000.00 EUR'", &[2]),
+            ("value = 'SEK 12000'", &[2]),
             ("value = 1.2e4", &[2]),
         ],
     );

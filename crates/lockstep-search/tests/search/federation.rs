@@ -197,6 +197,9 @@ fn numbered_pages_end_at_the_total() {
         assert_eq!(response["totalHits"], 10);
         assert_eq!(response["hits"].as_array().unwrap().len(), hit_count, "page {page}");
     }
+    let response = engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
+    assert_eq!(get_ids(&response["hits"]).len(), 16);
+    assert_eq!(response["estimatedTotalHits"], 16);
 }
 
 #[test]
