@@ -150,7 +150,8 @@ fn list_criteria<'a>(
     }
     let criteria =
         criteria.into_iter().filter(|(path, _)| !request.restrictions.excluded.contains(path));
-    criteria.unique_by(|&(path, _)| path).collect()
+    // The opposite direction of a path orders the ties among arrays.
+    criteria.unique().collect()
 }
 
 impl<'a> QueryPlan<'a, '_> {

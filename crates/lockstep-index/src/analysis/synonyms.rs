@@ -60,15 +60,21 @@ impl SynonymMap {
         map
     }
 
-    /// Returns a key or an alternative of `synonyms` that has no searchable word, and so could never
-    /// match.
+    /// Returns a key or an alternative of `synonyms` that has no word and is not in `stored`.
     pub fn find_unmatchable<'a>(
         tokenizer: &Tokenizer,
         synonyms: &'a BTreeMap<String, Vec<String>>,
+        stored: &'a BTreeMap<String, Vec<String>>,
     ) -> Option<&'a String> {
-        let mut texts =
-            synonyms.iter().flat_map(|(source, targets)| [source].into_iter().chain(targets));
-        texts.find(|text| parse_phrase(tokenizer, text).words.is_empty())
+        let [texts, stored] = [synonyms, stored].map(|map| {
+            map.iter().flat_map(|(source, targets)| [source].into_iter().chain(targets))
+        });
+        let (stored, mut tokens) = (foldhash::HashSet::from_iter(stored), TokenList::default());
+        texts.filter(|text| !stored.contains(text)).find(|text| {
+            tokenizer.tokenize(text, &mut tokens);
+            tokens.iter().all(|token| token.kind != TokenKind::StopWord)
+                && Phrase::from_tokens(tokens.iter()).words.is_empty()
+        })
     }
 
     /// Appends the normalized `word` to the key of the preceding words.

@@ -268,6 +268,7 @@ impl RecordDecoder<'_> {
 
     fn open_segment(&self, record: &SegmentRecord, schema: &Schema) -> io::Result<SegmentView> {
         let mut segment = SegmentView::new(
+            schema,
             self.open_kind(record)?,
             self.open_kind(record)?,
             self.open_kind(record)?,

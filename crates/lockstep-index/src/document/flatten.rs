@@ -102,6 +102,11 @@ impl<'a> FlatDocument<'a> {
         (0..self.flattener.elements.len() as u32).map(move |index| document.get_element(index))
     }
 
+    /// Whether a key at any depth contains a dot.
+    pub(crate) fn has_dotted_key(&self) -> bool {
+        self.flattener.cached_keys[..self.flattener.key_count].iter().any(|key| key.is_dotted)
+    }
+
     /// Returns the item of [`Self::elements`] at `index`.
     pub fn get_element(&self, index: u32) -> FlatElement<'a> {
         let Element { path_id, parent, ref text, ref fields } =
@@ -152,6 +157,7 @@ struct CachedKey {
     parent_id: Option<u32>,
     /// With its closing quote.
     key: String,
+    is_dotted: bool,
     path_id: u32,
 }
 
@@ -218,12 +224,19 @@ impl Flattener {
             self.path_ids.insert(self.path_buffer.clone(), path_id);
             path_id
         });
+        let is_dotted = key.contains('.');
         match self.cached_keys.get_mut(self.key_count - 1) {
             Some(cached) => {
-                (cached.parent_id, cached.path_id) = (parent_id, path_id);
+                (cached.parent_id, cached.path_id, cached.is_dotted) =
+                    (parent_id, path_id, is_dotted);
                 key.clone_into(&mut cached.key);
             }
-            None => self.cached_keys.push(CachedKey { parent_id, key: key.to_owned(), path_id }),
+            None => self.cached_keys.push(CachedKey {
+                parent_id,
+                key: key.to_owned(),
+                is_dotted,
+                path_id,
+            }),
         }
         path_id
     }

@@ -1,5 +1,6 @@
 //! Resolves an expression against the dictionaries of one segment or one table of elements.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -8,7 +9,9 @@ use lockstep_types::WorkContext;
 
 use super::node::{Leaf, Node, Operation};
 use super::{Condition, Expression};
-use crate::columns::layout::{FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE};
+use crate::columns::layout::{
+    FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE, format_dotted_keys_path,
+};
 use crate::columns::*;
 use crate::{SegmentView, iterate_parent_paths, strip_parent_path};
 
@@ -29,6 +32,16 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
 
     fn is_canceled(self) -> bool {
         self.work.is_some_and(|work| work.check_cancellation().is_err())
+    }
+
+    /// Returns a binder whose columns are exact for the element conditions in `expression`.
+    fn apply_corrections(self, expression: &Expression) -> Self {
+        let scope = self.scope.apply_corrections(|segment| {
+            expression.has_matching_elements(&|path, inner| {
+                SectionCorrections::is_required(segment, path, inner.matches_empty_object())
+            })
+        });
+        Self { scope, ..self }
     }
 
     pub fn bind_expression(self, expression: &'w Expression) -> Node<'w> {
@@ -56,12 +69,14 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     )
                 }
             }
-            Expression::Elements { path, inner } => {
-                let arrays = self.bind_arrays(expression).into_iter();
+            Expression::Elements { path, inner, has_version_2_rules } => {
+                let binder =
+                    if *has_version_2_rules { self } else { self.apply_corrections(expression) };
+                let arrays = binder.bind_arrays(expression).into_iter();
                 let mut operands = Vec::from_iter(arrays.map(|(_, field, codes)| {
                     Node::new(expression, self.create_leaf(field, codes, None))
                 }));
-                match self.bind_object(expression, path, inner) {
+                match binder.bind_object(expression, path, inner) {
                     None if operands.len() == 1 => return operands.remove(0),
                     object => operands.extend(object),
                 }
@@ -103,17 +118,27 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     }
 
     /// Returns the arrays whose elements can satisfy a condition, with their paths and
-    /// the codes of the elements that do. Those are the array at its path, and any that it lies in.
-    fn bind_arrays(self, expression: &'w Expression) -> Vec<(&'w str, FieldView<'a>, RunCodes)> {
+    /// the codes of the elements that do. Those are the array at its path, any that it lies in,
+    /// and the dotted keys beside an array.
+    fn bind_arrays(
+        self,
+        expression: &'w Expression,
+    ) -> Vec<(Cow<'w, str>, FieldView<'a>, RunCodes)> {
         let (path, own_array) = match expression {
-            Expression::Elements { path, inner } => (path, Some((path.as_str(), &**inner))),
+            Expression::Elements { path, inner, .. } => (path, Some((path.as_str(), &**inner))),
             Expression::Condition { path, .. } => (path, None),
             _ => return Vec::new(),
         };
         let outer_arrays = iterate_parent_paths(path).map(|parent| (parent, expression));
-        let arrays = outer_arrays.chain(own_array).filter_map(|(path, expression)| {
-            let field = Some(self.scope.open_field(ColumnKind::Elements, path));
+        let arrays = outer_arrays.chain(own_array).map(|(path, it)| (Cow::from(path), it, false));
+        let dotted_keys =
+            own_array.map(|(path, it)| (format_dotted_keys_path(path).into(), it, true));
+        let arrays = arrays.chain(dotted_keys).filter_map(|(path, expression, is_dotted)| {
+            let field = Some(self.scope.open_field(ColumnKind::Elements, &path));
             let (field, key) = (field.filter(FieldView::has_column)?, CacheKey::new(expression));
+            let strict = (is_dotted && expression.matches_empty_object())
+                .then(|| require_named_attribute(expression));
+            let expression = strict.as_ref().unwrap_or(expression);
             let codes = field.resolve_codes(|column| {
                 column.get_cached_codes(key, || self.find_elements(column, expression))
             });
@@ -154,20 +179,21 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     /// Opens the field at `path`, restricted to the elements that satisfy an element condition of
     /// `filter` on an object that holds it, if there is one.
     pub fn open_restricted_field(self, filter: &'w Expression, path: &str) -> FieldView<'a> {
+        let binder = self.apply_corrections(filter);
         let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
         while let Some(expression) = pending.pop() {
             match expression {
                 Expression::And(operands) | Expression::Or(operands) => {
                     pending.extend(operands.iter().map(Arc::as_ref))
                 }
-                Expression::Elements { path: parent, inner }
+                Expression::Elements { path: parent, inner, .. }
                     if strip_parent_path(path, parent).is_some() =>
                 {
-                    for (array_path, field, codes) in self.bind_arrays(expression) {
+                    for (array_path, field, codes) in binder.bind_arrays(expression) {
                         arrays.entry(array_path).or_insert((field, Vec::new())).1.push(codes);
                     }
                     let objects = objects.get_or_insert_with(Bitmap::new);
-                    if let Some(node) = self.bind_object(expression, parent, inner) {
+                    if let Some(node) = binder.bind_object(expression, parent, inner) {
                         let universe = Bitmap::from_range(0..self.scope.get_document_count());
                         objects.or_inplace(&node.select_documents(&universe));
                     }
@@ -185,4 +211,13 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             None => field,
         }
     }
+}
+
+/// Returns `expression` restricted to the objects that have an attribute that it names.
+fn require_named_attribute(expression: &Expression) -> Expression {
+    let mut tests = Vec::new();
+    expression.visit_paths(&mut |path| {
+        tests.push(Expression::Condition { path: path.into(), condition: Condition::Exists }.into())
+    });
+    Expression::And(vec![expression.clone().into(), Expression::Or(tests).into()])
 }

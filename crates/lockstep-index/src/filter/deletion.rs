@@ -49,7 +49,11 @@ impl Filter {
         while let Some(expression) = pending.pop() {
             match expression {
                 Expression::Condition { condition, .. } => _ = condition.apply_version_2_rules(),
-                Expression::Not(inner) | Expression::Elements { inner, .. } => pending.push(inner),
+                Expression::Not(inner) => pending.push(inner),
+                Expression::Elements { inner, has_version_2_rules, .. } => {
+                    *has_version_2_rules = true;
+                    pending.push(inner);
+                }
                 Expression::And(operands) | Expression::Or(operands) => {
                     pending.extend(operands.iter_mut().map(Arc::make_mut))
                 }
@@ -59,7 +63,7 @@ impl Filter {
 
     /// Whether [`Self::apply_version_2_rules`] changes a condition.
     pub(crate) fn differs_in_version_2(&self) -> bool {
-        let mut differs = false;
+        let mut differs = self.0.has_matching_elements(&|_, _| true);
         let _ = self.0.visit_conditions(&mut |_, condition| {
             differs |= condition.clone().apply_version_2_rules();
             Ok(())

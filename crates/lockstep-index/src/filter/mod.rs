@@ -50,6 +50,8 @@ enum Expression {
     Elements {
         path: String,
         inner: Box<Expression>,
+        /// It reads the stored columns without their corrections.
+        has_version_2_rules: bool,
     },
     Not(Box<Expression>),
     And(Vec<Arc<Expression>>),
@@ -300,13 +302,32 @@ impl Expression {
             Self::And(operands) => count_matches(operands) == operands.len(),
             Self::Or(operands) => count_matches(operands) > 0,
             Self::Not(operand) => !operand.collect_negative_element_paths(paths),
-            Self::Elements { path, inner } => {
+            Self::Elements { path, inner, .. } => {
                 if inner.collect_negative_element_paths(paths) {
                     paths.push(path);
                 }
                 false
             }
         }
+    }
+
+    /// Whether `predicate` holds for the path and the inner expression of an element condition at
+    /// any depth.
+    fn has_matching_elements(&self, predicate: &impl Fn(&str, &Self) -> bool) -> bool {
+        match self {
+            Self::Condition { .. } => false,
+            Self::Elements { path, inner, .. } => {
+                predicate(path, inner) || inner.has_matching_elements(predicate)
+            }
+            Self::Not(operand) => operand.has_matching_elements(predicate),
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().any(|operand| operand.has_matching_elements(predicate))
+            }
+        }
+    }
+
+    fn matches_empty_object(&self) -> bool {
+        self.collect_negative_element_paths(&mut Vec::new())
     }
 
     fn has_element_condition(&self) -> bool {

@@ -37,7 +37,7 @@ pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 
 use self::documents::DocumentStore;
 use self::sections::extend_overlay;
-use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
+use crate::columns::{ColumnOverlay, Columns, CompactedLayers, SectionCorrections};
 use crate::parallel::run_both;
 use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
 use crate::schema::Schema;
@@ -84,6 +84,8 @@ pub struct SegmentView {
     /// Derived from `patches`.
     overlay: Arc<ColumnOverlay>,
     scalar_overlay: Arc<ScalarOverlay>,
+    /// Derived from `documents` on demand.
+    corrections: Option<Arc<SectionCorrections>>,
 }
 
 impl SegmentView {
@@ -91,6 +93,7 @@ impl SegmentView {
     pub const PREFETCH_BATCH_LENGTH: usize = 32;
 
     pub(crate) fn new(
+        schema: &Schema,
         documents: Arc<OpenSection<DocumentStore>>,
         text: Arc<OpenSection<TextReader>>,
         columns: Arc<OpenSection<Columns>>,
@@ -107,6 +110,7 @@ impl SegmentView {
             overlay: Arc::default(),
             scalars,
             scalar_overlay: Arc::default(),
+            corrections: SectionCorrections::new(schema),
         }
     }
 
@@ -249,6 +253,7 @@ impl SegmentView {
 
     pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, schema: &Schema) {
         (self.overlay, self.scalar_overlay) = Default::default();
+        self.corrections = SectionCorrections::new(schema);
         let patches = std::mem::take(&mut self.patches);
         self.advance_patches(patches, files, schema);
     }

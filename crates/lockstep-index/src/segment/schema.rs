@@ -19,6 +19,8 @@ pub(crate) struct Schema {
     /// The hash of the canonical encoding of the settings, and of the analyzer version.
     pub hash: blake3::Hash,
     has_scalar_terms: bool,
+    /// With analyzer 2, the settings that decide which columns exist, for `SectionCorrections`.
+    pub version_2_column_settings: Option<Arc<Settings>>,
 }
 
 impl Schema {
@@ -47,6 +49,15 @@ impl Schema {
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
+            version_2_column_settings: (analyzer_version == 2).then(|| {
+                Arc::new(Settings {
+                    filterable_attributes: settings.filterable_attributes.clone(),
+                    sortable_attributes: settings.sortable_attributes.clone(),
+                    distinct_attribute: settings.distinct_attribute.clone(),
+                    ranking_rules: settings.ranking_rules.clone(),
+                    ..Settings::default()
+                })
+            }),
             hash: blake3::Hasher::new()
                 .update(&analyzer_version.to_le_bytes())
                 .update(&settings.encode_canonically())

@@ -120,3 +120,19 @@ fn a_synonym_without_a_word_is_refused() {
     assert_eq!(error.code.as_str(), "invalid_settings_synonyms");
     assert_eq!(check_patch(json!({ "synonyms": { "plus": ["+"] }, "dictionary": ["+"] })), Ok(()));
 }
+
+#[test]
+fn stored_settings_with_an_unmatchable_synonym_are_a_valid_patch() {
+    let parse_patch = |json| SettingsPatch::from_json(json).unwrap();
+    let default = Settings::default();
+    let stop_word =
+        parse_patch(json!({"synonyms": {"for": ["fits"], "fits": ["for"]}, "stopWords": ["for"]}));
+    assert_eq!(stop_word.check_synonyms(&default), Ok(()));
+
+    let symbol = parse_patch(json!({"synonyms": {"plus": ["+"]}}));
+    let stored = symbol.apply_to(&default).unwrap();
+    assert_eq!(symbol.check_synonyms(&stored), Ok(()));
+    assert!(
+        parse_patch(json!({"synonyms": {"plus": ["+", "&"]}})).check_synonyms(&stored).is_err()
+    );
+}

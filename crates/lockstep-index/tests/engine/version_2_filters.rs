@@ -1,4 +1,4 @@
-//! Deletions whose literals compare differently in cluster version 2.
+//! Deletions whose conditions match other documents in cluster version 2.
 
 use itertools::iproduct;
 use lockstep_types::{ENGINE_VERSION, IndexOperation};
@@ -14,14 +14,21 @@ fn a_deletion_compares_by_the_rules_of_its_cluster_version() {
         (json!(1234567), "value IN ['1 234 567']", false),
         (json!("ΛΑΣΤΙΧΟ"), "value STARTS WITH 'ΛΑΣ'", true),
         (json!("ΛΑΣΤΙΧΟ"), "value CONTAINS 'ΑΣ'", true),
+        (json!([{"shop": 1}, {"ended": true}]), "other.{ended != true}", true),
+        (json!([{"shop": 1}, {"ended": true}]), "NOT other.{ended != true}", false),
+        (json!({"a.n": 2, "a": [{"x": 1}, {"y": 1}]}), "value.a.{x = 1 AND y = 1}", false),
     ];
     for ((value, filter, is_match), engine_version, is_prepared) in
         iproduct!(cases, [2, ENGINE_VERSION], [false, true])
     {
         let mut engine = TestEngine::new();
         engine.engine_version = 2;
-        engine.apply_task(Task::update_settings(json!({"filterableAttributes": ["value"]})));
-        engine.apply_task(Task::replace_documents(json!([{"id": 1, "value": value}])));
+        engine.apply_task(Task::update_settings(
+            json!({"filterableAttributes": ["value", "other.ended"]}),
+        ));
+        engine.apply_task(Task::replace_documents(
+            json!([{"id": 1, "value": value, "other": value}]),
+        ));
         engine.engine_version = engine_version;
         let operation =
             IndexOperation::DeleteDocumentsByFilter { index_uid: INDEX_UID.into(), version: None };

@@ -125,7 +125,9 @@ impl ExcludedAttributes {
             return Ok(());
         }
         let mut negative_paths = filter.list_negative_element_paths().into_iter();
-        if let Some(path) = negative_paths.find(|path| self.may_contain_nested(path)) {
+        if let Some(path) =
+            negative_paths.find(|path| self.contains(path) || self.may_contain_nested(path))
+        {
             let message = format!(
                 "The element condition on `{path}` must require an attribute of the element, \
                  because `excludeAttributes` may exclude attributes inside it. Add a condition \
@@ -221,7 +223,13 @@ mod tests {
 
     #[test]
     fn an_element_condition_cannot_show_that_an_excluded_attribute_exists() {
-        let excluded = create_exclusions(&[&["prices.*", "!prices.42", "offers.stock.cost"]]);
+        let excluded = create_exclusions(&[&[
+            "prices.*",
+            "!prices.42",
+            "offers.stock.cost",
+            "bids",
+            "!bids.ended",
+        ]]);
         let code = ErrorCode::InvalidSearchFilter;
         for (text, is_allowed) in [
             ("prices.{42 NOT EXISTS}", false),
@@ -229,6 +237,8 @@ mod tests {
             ("prices.{42 = 5 OR NOT 42 = 5}", false),
             ("offers.{shop = 1 AND stock.{count != 0}}", false),
             ("offers.{NOT stock.{count = 0}}", false),
+            ("bids.{ended != true}", false),
+            ("bids.{ended = false}", true),
             ("prices.{42 > 0 AND 42 != 5}", true),
             ("NOT prices.{42 = 5}", true),
             ("fits.{make != Ford}", true),

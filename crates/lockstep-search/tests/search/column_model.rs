@@ -113,17 +113,23 @@ pub fn find_elements<'a>(document: &'a Value, path: &str) -> Vec<&'a Value> {
     values.filter(|value| value.as_object().is_some_and(|object| !object.is_empty())).collect()
 }
 
-fn flatten_arrays(value: &Value) -> Vec<&Value> {
+pub fn flatten_arrays(value: &Value) -> Vec<&Value> {
     value
         .as_array()
         .map_or(vec![value], |elements| elements.iter().flat_map(flatten_arrays).collect())
 }
 
-/// Returns the value of every object key at `path`.
-fn find_members<'a>(document: &'a Value, path: &str) -> Vec<&'a Value> {
-    path.split('.').fold(vec![document], |parents, key| {
-        parents.into_iter().flat_map(flatten_arrays).filter_map(|parent| parent.get(key)).collect()
-    })
+/// Returns the value of every object key at `path`. A key may contain dots.
+pub fn find_members<'a>(document: &'a Value, path: &str) -> Vec<&'a Value> {
+    let mut members = Vec::new();
+    for parent in flatten_arrays(document) {
+        members.extend(parent.get(path));
+        for (index, _) in path.match_indices('.') {
+            let child = parent.get(&path[..index]).into_iter();
+            members.extend(child.flat_map(|child| find_members(child, &path[index + 1..])));
+        }
+    }
+    members
 }
 
 #[derive(Clone, Debug)]

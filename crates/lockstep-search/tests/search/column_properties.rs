@@ -169,10 +169,14 @@ impl Scenario {
             restricted["fits"] = json!(elements);
             restricted
         };
-        let criteria: Vec<_> = (0..random.choose_item(&[0, 1, 1, 1, 2]))
+        let mut criteria: Vec<_> = (0..random.choose_item(&[0, 1, 1, 1, 2]))
             .map(|_| (random.choose_item(&PATHS), random.choose_item(&["asc", "desc"])))
-            .unique_by(|&(path, _)| path)
             .collect();
+        if let [(path, "asc")] = criteria[..]
+            && ["tags", "family"].contains(&path)
+        {
+            criteria.push((path, "desc"));
+        }
         let mut matches: Vec<_> =
             self.documents.iter().filter(|document| predicate(document)).collect();
         let compute_keys = |document: &Value| {

@@ -38,6 +38,15 @@ impl Settings {
             .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute))
     }
 
+    /// Whether an attribute nested in the dotted `path` could have a column.
+    pub(crate) fn may_have_nested_columns(&self, path: &str) -> bool {
+        self.iterate_column_patterns().any(|pattern| {
+            pattern.split_once('*').is_some_and(|(prefix, _)| path.starts_with(prefix))
+                || is_path_within(path, pattern)
+                || is_path_within(pattern, path)
+        })
+    }
+
     /// Whether the top-level field `name`, or one nested in it, could have a column.
     pub(crate) fn may_have_columns(&self, name: &str) -> bool {
         self.iterate_column_names().any(|other| other == "*" || other == name)

@@ -1,5 +1,6 @@
 //! Facets and sort keys over the elements that satisfy a filter's element conditions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use croaring::Bitmap;
@@ -53,30 +54,37 @@ impl<'a> ElementRestriction<'a> {
                 (runs.clone().map(unite_codes).collect(), runs.map(find_values).collect());
             RestrictedArray { elements, codes, values }
         };
-        Self { arrays: arrays.map(restrict_array).collect(), objects }
+        let arrays = arrays.map(restrict_array).filter(|it| it.values.iter().any(Option::is_some));
+        Self { arrays: arrays.collect(), objects }
     }
 
-    /// Calls `visit` with the field's column and each element of the document that counts.
-    fn visit_elements(&self, ordinal: u32, mut visit: impl FnMut(&Column<'a>, u32)) {
-        for RestrictedArray { elements, codes, values } in &self.arrays {
+    /// Calls `visit` with the field's column and each element of the document that counts, and with
+    /// the indexes of its array and run.
+    fn visit_elements(
+        &self,
+        ordinal: u32,
+        mut visit: impl FnMut(&Column<'a>, u32, (usize, usize)),
+    ) {
+        for (index, RestrictedArray { elements, codes, values }) in self.arrays.iter().enumerate() {
             let run = elements.find_run(ordinal);
             if let (Some(column), Some(values)) = (elements.get_column(run), &values[run]) {
                 let all = column.open_forward().iterate_codes(ordinal);
-                all.filter(|&code| codes[run].contains(code)).for_each(|code| visit(values, code));
+                all.filter(|&code| codes[run].contains(code))
+                    .for_each(|code| visit(values, code, (index, run)));
             }
         }
     }
 
     pub(super) fn get_sort_key(&self, ordinal: u32, direction: SortDirection) -> SortKey<'a> {
         let mut key = SortKey::Missing;
-        self.visit_elements(ordinal, |values, element| {
+        self.visit_elements(ordinal, |values, element, _| {
             key = key.min(values.get_sort_key(element, direction))
         });
         key
     }
 
     pub(super) fn visit_values(&self, ordinal: u32, mut visit: impl FnMut(ColumnValue<'a>)) {
-        self.visit_elements(ordinal, |values, element| {
+        self.visit_elements(ordinal, |values, element, _| {
             let codes = values.open_forward().iterate_codes(element);
             codes
                 .filter(|&code| code >= FIRST_VALUE_CODE)
@@ -111,8 +119,46 @@ impl<'a> ElementRestriction<'a> {
         documents
     }
 
+    /// Like [`Self::count_values`] for the `candidates` whose elements lie in several of `arrays`.
+    /// Returns the other candidates.
+    fn count_shared_documents(
+        &self,
+        candidates: &Bitmap,
+        output: &mut Vec<ColumnCounts<'a>>,
+    ) -> Bitmap {
+        let (mut seen, mut shared) = (Bitmap::new(), Bitmap::new());
+        for RestrictedArray { elements, codes, .. } in &self.arrays {
+            let documents = elements.select_documents(codes, candidates);
+            shared |= documents.and(&seen);
+            seen |= documents;
+        }
+        // By the indexes of the array and the run.
+        let mut counts = BTreeMap::<_, BTreeMap<u32, u32>>::new();
+        for ordinal in shared.iter() {
+            let mut row = Vec::new();
+            self.visit_elements(ordinal, |values, element, source| {
+                let codes = values.open_forward().iterate_codes(element);
+                let codes = codes.filter(|&code| code >= FIRST_VALUE_CODE);
+                row.extend(codes.map(|code| (values.get_value(code), source, code)));
+            });
+            row.sort_unstable();
+            row.dedup_by_key(|entry| entry.0.get_identity());
+            for (_, source, code) in row {
+                *counts.entry(source).or_default().entry(code).or_default() += 1;
+            }
+        }
+        for ((array, run), counts) in counts {
+            let values = self.arrays[array].values[run].clone().expect("the column has values");
+            output.push(ColumnCounts::new(values, counts.into_iter().collect()));
+        }
+        candidates.andnot(&shared)
+    }
+
     /// Counts each of `candidates` once for each value of its elements that count.
     pub(super) fn count_values(&self, candidates: &Bitmap, output: &mut Vec<ColumnCounts<'a>>) {
+        let remaining =
+            (self.arrays.len() > 1).then(|| self.count_shared_documents(candidates, output));
+        let candidates = remaining.as_ref().unwrap_or(candidates);
         for RestrictedArray { elements, codes, values } in &self.arrays {
             for (run, column, documents) in elements.partition_by_run(candidates) {
                 let Some(values) = values[run].as_ref().filter(|_| !documents.is_empty()) else {

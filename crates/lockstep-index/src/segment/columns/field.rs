@@ -28,16 +28,26 @@ pub(crate) type RunCodes = SmallVec<[Arc<CodeSet>; 4]>;
 pub(crate) struct Scope<'a> {
     table: Table<'a>,
     segment: Option<&'a SegmentView>,
+    corrections: Option<&'a SectionCorrections>,
 }
 
 impl<'a> Scope<'a> {
     pub fn from_segment(segment: &'a SegmentView) -> Self {
-        Self { table: segment.columns().get_table(), segment: Some(segment) }
+        Self { table: segment.columns().get_table(), segment: Some(segment), corrections: None }
     }
 
     /// The ordinal of an element is its code in `column`.
     pub fn from_elements(column: &Column<'a>) -> Self {
-        Self { table: column.get_element_table(), segment: None }
+        Self { table: column.get_element_table(), segment: None, corrections: None }
+    }
+
+    /// Reads through the corrections of the segment, if it has them and `is_required` for it.
+    pub fn apply_corrections(self, is_required: impl FnOnce(&SegmentView) -> bool) -> Self {
+        let find_corrections = || {
+            let segment = self.segment?;
+            segment.corrections.as_deref().filter(|_| is_required(segment))
+        };
+        Self { corrections: self.corrections.or_else(find_corrections), ..self }
     }
 
     /// The exclusive upper bound of ordinals.
@@ -47,9 +57,16 @@ impl<'a> Scope<'a> {
 
     pub fn open_field(&self, kind: ColumnKind, path: &str) -> FieldView<'a> {
         let layers = self.segment.map_or(&[][..], |segment| segment.overlay().get_layers(path));
-        let segment = self.segment.filter(|_| kind == ColumnKind::Values);
+        let segment =
+            self.segment.filter(|_| kind == ColumnKind::Values && self.corrections.is_none());
+        let open_layer = |layer: &'a Layer| (layer, layer.find_column(kind, path));
         FieldView {
-            layers: layers.iter().rev().map(|it| (&**it, it.find_column(kind, path))).collect(),
+            layers: match self.corrections.zip(self.segment) {
+                Some((it, segment)) => {
+                    it.list_layers(segment, path).into_iter().map(open_layer).collect()
+                }
+                None => layers.iter().rev().map(|it| open_layer(it)).collect(),
+            },
             base: self.table.find_column(kind, path),
             document_count: self.get_document_count(),
             lane: segment.and_then(|it| Lane::find(it.columns(), it.overlay(), path)),

@@ -32,6 +32,11 @@ pub(crate) const FIRST_VALUE_CODE: u32 = 7;
 /// elements further in. A deeper table has only its own, so that no value is stored more than thrice.
 pub(crate) const FLATTENED_TABLE_DEPTH: usize = 2;
 
+/// Returns the path of the element column that has the dotted keys beside the arrays at `path`.
+pub(crate) fn format_dotted_keys_path(path: &str) -> String {
+    format!("{path}.\0")
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ColumnKind {
     /// The scalars at a path.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::{Number, ValueKey};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SortDirection {
     Ascending,
     Descending,

@@ -141,7 +141,7 @@ impl<'a> SegmentBuilder<'a> {
             || run_both(|| self.build_section(source), || self.build_section(source)),
             || run_both(|| self.build_section(source), || self.build_section(source)),
         );
-        Ok(SegmentView::new(documents?, text?, columns?, scalars?))
+        Ok(SegmentView::new(self.schema, documents?, text?, columns?, scalars?))
     }
 
     fn merge_section<Reader: SectionFormat>(
@@ -160,6 +160,7 @@ impl<'a> SegmentBuilder<'a> {
     pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
         let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView::new(
+            self.schema,
             documents,
             text,
             self.merge_section(source)?,
@@ -175,7 +176,13 @@ impl<'a> SegmentBuilder<'a> {
         let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView {
             live: input.live.clone(),
-            ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
+            ..SegmentView::new(
+                self.schema,
+                documents,
+                input.text.clone(),
+                columns,
+                self.merge_section(source)?,
+            )
         })
     }
 }

@@ -174,7 +174,8 @@ impl RuleSet {
     }
 
     fn add_sort_rule(&mut self, field: &str, descending: bool) {
-        if self.sort_rules.iter().all(|rule| rule.criterion.field != field) {
+        let mut criteria = self.sort_rules.iter().map(|rule| &rule.criterion);
+        if criteria.all(|it| it.field != field || it.descending != descending) {
             self.rules.push(Rule::Sort(self.sort_rules.len()));
             self.sort_rules.push(SortRule {
                 criterion: SortCriterion { field: field.to_owned(), descending },

@@ -8,6 +8,7 @@ use twox_hash::XxHash3_128;
 
 use super::Output;
 use super::dictionary::ValueSource;
+use super::dotted_keys::collect_objects_beside_arrays;
 use super::encode::encode_column;
 use super::entries::EntrySource;
 use super::scope::{Part, Scope};
@@ -17,6 +18,7 @@ use crate::columns::{
     ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
     normalize_timestamp,
 };
+use crate::segment::schema::Schema;
 use crate::{FlatDocument, FlatField, FlatValue, Flattener, Settings, iterate_parent_paths};
 
 /// The approximate heap bytes of each part of a builder, including those of encoding it.
@@ -26,6 +28,10 @@ const ENTRY_BYTES: usize = 24;
 
 /// Bounds the cache of a column whose numbers are sparse.
 const MAX_CACHED_CODES_PER_ENTRY: usize = 8;
+
+/// Within dotted keys beside an array, further ones form an element only up to this path depth,
+/// because each level can double the size.
+const MAX_NESTED_DETACHMENT_DEPTH: usize = 3;
 
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
@@ -38,6 +44,8 @@ pub(crate) struct ColumnsBuilder<'a> {
 struct BuildContext<'a> {
     settings: &'a Settings,
     heap_bytes: usize,
+    /// False for the stored columns of analyzer 2. See the module `corrections`.
+    has_exact_elements: bool,
 }
 
 #[derive(Default)]
@@ -82,8 +90,14 @@ struct ElementColumnBuilder {
 
 impl<'a> ColumnsBuilder<'a> {
     pub fn new(settings: &'a Settings) -> Self {
-        let context = BuildContext { settings, heap_bytes: 0 };
+        let context = BuildContext { settings, heap_bytes: 0, has_exact_elements: true };
         Self { flattener: Flattener::new(), context, table: Default::default(), document_count: 0 }
+    }
+
+    pub fn from_schema(schema: &'a Schema) -> Self {
+        let mut builder = Self::new(&schema.settings);
+        builder.context.has_exact_elements = schema.version_2_column_settings.is_none();
+        builder
     }
 
     pub fn estimate_heap_bytes(&self) -> usize {
@@ -93,9 +107,14 @@ impl<'a> ColumnsBuilder<'a> {
     /// Ordinals must ascend. Returns the values of the canonical document `json`.
     pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
         assert!(ordinal >= self.document_count, "ordinal {ordinal} is not ascending");
+        self.add_fields(ordinal, json)
+    }
+
+    /// Like [`Self::add_document`], but `ordinal` may repeat with other top-level names.
+    pub fn add_fields<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
         self.document_count = ordinal + 1;
         let document = self.flattener.flatten(json);
-        self.table.add_scope(&mut self.context, ordinal, Scope::from_document(document));
+        self.table.add_row(&mut self.context, ordinal, &[Scope::from_document(document)]);
         document
     }
 
@@ -124,6 +143,39 @@ impl<'a> ColumnsBuilder<'a> {
 }
 
 impl TableBuilder {
+    fn add_row(&mut self, context: &mut BuildContext, ordinal: u32, scopes: &[Scope<'_>]) {
+        scopes.iter().for_each(|scope| self.add_scope(context, ordinal, scope.clone()));
+        if !(context.has_exact_elements && scopes[0].has_dotted_key) {
+            return;
+        }
+        for (path, members) in collect_objects_beside_arrays(scopes) {
+            let Some(&index) = self.column_indexes.get(path) else { continue };
+            let entries = self.columns[index].entries.iter_mut().rev();
+            let entries = entries.take_while(|entry| entry.0 == ordinal);
+            entries.filter(|entry| entry.1 == OBJECT_CODE).for_each(|entry| entry.1 = OTHER_CODE);
+            if !scopes[0].is_detached || path.split('.').count() <= MAX_NESTED_DETACHMENT_DEPTH {
+                self.add_element(context, ordinal, &format_dotted_keys_path(path), None, &members);
+            }
+        }
+    }
+
+    /// `json` is the text of the element `scopes`, if it is contiguous.
+    fn add_element(
+        &mut self,
+        context: &mut BuildContext,
+        ordinal: u32,
+        path: &str,
+        json: Option<&str>,
+        scopes: &[Scope<'_>],
+    ) {
+        if !self.element_columns.contains_key(path) {
+            context.heap_bytes += 2 * PATH_BYTES + path.len();
+            self.element_columns.insert(path.to_owned(), Default::default());
+        }
+        let column = self.element_columns.get_mut(path).expect("the column exists");
+        column.add_element(context, ordinal, json, scopes);
+    }
+
     fn add_scope(&mut self, context: &mut BuildContext, ordinal: u32, scope: Scope<'_>) {
         for part in scope.iterate_parts() {
             let (element, inner) = match part {
@@ -155,12 +207,7 @@ impl TableBuilder {
                 };
                 self.add_values(context, ordinal, &scope, [presence].into_iter(), path.len());
             }
-            if !self.element_columns.contains_key(path) {
-                context.heap_bytes += 2 * PATH_BYTES + path.len();
-                self.element_columns.insert(path.to_owned(), Default::default());
-            }
-            let column = self.element_columns.get_mut(path).expect("the column exists");
-            column.add_element(context, ordinal, element.json, inner);
+            self.add_element(context, ordinal, path, Some(element.json), &[inner]);
         }
     }
 
@@ -200,7 +247,11 @@ impl TableBuilder {
                 let column_index = has_column.then(|| find_column(field.path));
                 let ancestors = iterate_parent_paths(field.path)
                     .filter(|path| path.len() >= scope.prefix_length)
-                    .filter(|path| has_column || settings.has_column(path))
+                    .filter(|path| {
+                        has_column
+                            || settings.has_column(path)
+                            || context.has_exact_elements && settings.may_have_nested_columns(path)
+                    })
                     .map(|path| (path.len(), find_column(path)));
                 PathTargets { column_index, ancestors: ancestors.collect() }
             });
@@ -273,17 +324,30 @@ impl TableBuilder {
 }
 
 impl ElementColumnBuilder {
-    fn add_element(&mut self, context: &mut BuildContext, ordinal: u32, json: &str, scope: Scope) {
-        let hash = XxHash3_128::oneshot(json.as_bytes());
-        let code = *self.known_codes.entry(hash).or_insert_with(|| {
+    fn add_element(
+        &mut self,
+        context: &mut BuildContext,
+        ordinal: u32,
+        json: Option<&str>,
+        scopes: &[Scope],
+    ) {
+        let mut intern_element = || {
             context.heap_bytes += VALUE_BYTES;
             let next_code = self.column.get_code_count();
-            let code = self.column.intern_text(context, &scope.compute_key(context.settings));
+            let keys = scopes
+                .iter()
+                .map(|it| it.compute_key(context.settings, context.has_exact_elements));
+            let key = CompactString::from_iter(keys);
+            let code = self.column.intern_text(context, &key);
             if code == next_code {
-                self.table.add_scope(context, code, scope);
+                self.table.add_row(context, code, scopes);
             }
             code
-        });
+        };
+        let code = match json.map(|json| XxHash3_128::oneshot(json.as_bytes())) {
+            Some(hash) => *self.known_codes.entry(hash).or_insert_with(intern_element),
+            None => intern_element(),
+        };
         self.column.add_entry(context, ordinal, code);
     }
 }

@@ -18,7 +18,7 @@ use crate::storage::{FileStore, SpilledFile, spill_bytes};
 const TASK_COUNT: u32 = 16;
 const MAX_TASK_LENGTH: u32 = 1 << 19;
 /// A thread ends its chunk when its builder takes this much memory.
-const MAX_BUILDER_BYTES: usize = 48 << 20;
+pub(in crate::segment::columns) const MAX_BUILDER_BYTES: usize = 48 << 20;
 /// Further chunks are files.
 const MAX_HEAP_CHUNK_BYTES: usize = 192 << 20;
 
@@ -56,7 +56,7 @@ impl ChunkWriter<'_> {
 
     fn finish_chunk(&mut self) {
         let builder =
-            std::mem::replace(&mut self.builder, ColumnsBuilder::new(&self.schema.settings));
+            std::mem::replace(&mut self.builder, ColumnsBuilder::from_schema(self.schema));
         let section = builder.finish(false, self.schema.analyzer_version);
         let heap_bytes = self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
         let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
@@ -89,7 +89,7 @@ impl ChunkWriter<'_> {
                 files,
                 schema,
                 heap_chunk_bytes,
-                builder: ColumnsBuilder::new(settings),
+                builder: ColumnsBuilder::from_schema(schema),
                 first_ordinal: if is_only_task { 0 } else { get_ordinal(positions.start) },
                 chunks: Vec::new(),
                 permit: None,

@@ -7,6 +7,7 @@
 mod builder;
 mod chunks;
 mod dictionary;
+mod dotted_keys;
 mod encode;
 mod entries;
 mod large_documents;
@@ -16,6 +17,8 @@ mod scope;
 
 pub(crate) use builder::ColumnsBuilder;
 pub(crate) use chunks::ChunkWriter;
+pub(super) use chunks::MAX_BUILDER_BYTES;
+pub(super) use dotted_keys::is_array_or_empty;
 pub(super) use entries::Entries;
 pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
 pub(super) use output::{Output, Scratch};

@@ -5,6 +5,7 @@ use std::ops::Range;
 use compact_str::CompactString;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
+use super::is_array_or_empty;
 use crate::{FlatDocument, FlatElement, FlatField, FlatValue, Settings, iterate_parent_paths};
 
 /// The bytes of an element's key that each of its first values decides. Similar elements then get
@@ -12,6 +13,8 @@ use crate::{FlatDocument, FlatElement, FlatField, FlatValue, Settings, iterate_p
 const CLUSTERING_BYTES: [usize; 5] = [2, 2, 1, 1, 1];
 /// The rest of the key is a hash of all values, with 7 bits in each byte.
 const HASH_BYTES: usize = 15;
+/// The type of a value without a column in the hashed content.
+const UNSTORED_TAG: u8 = 6;
 
 #[derive(Clone)]
 pub(super) struct Scope<'a> {
@@ -23,6 +26,10 @@ pub(super) struct Scope<'a> {
     fields: Range<usize>,
     /// The index of the first element that may lie inside.
     first_element: u32,
+    /// Whether the document has one.
+    pub has_dotted_key: bool,
+    /// Whether it lies in the element that is made of the dotted keys beside an array.
+    pub is_detached: bool,
 }
 
 pub(super) enum Part<'a> {
@@ -40,7 +47,20 @@ impl<'a> Scope<'a> {
             prefix_length: 0,
             fields: 0..document.iter().len(),
             first_element: 0,
+            has_dotted_key: document.has_dotted_key(),
+            is_detached: false,
         }
+    }
+
+    /// Returns a scope one level deeper that has only the value at `position`.
+    pub fn detach_value(&self, position: usize) -> Self {
+        let (depth, fields) = (self.depth + 1, position..position + 1);
+        Self { depth, fields, first_element: u32::MAX, is_detached: true, ..*self }
+    }
+
+    /// Returns a scope of the same depth whose only part is this element.
+    pub fn detach_element(self) -> Self {
+        Self { first_element: self.first_element - 1, is_detached: true, ..self }
     }
 
     /// Whether its table also has the values of the elements inside it.
@@ -57,7 +77,8 @@ impl<'a> Scope<'a> {
 
     /// Iterates in document order.
     pub fn iterate_parts(&self) -> impl Iterator<Item = Part<'a>> + use<'a> {
-        let Self { document, depth, fields: Range { mut start, end }, .. } = *self;
+        let Self { document, depth, has_dotted_key, is_detached, .. } = *self;
+        let Range { mut start, end } = self.fields;
         let mut elements = (self.first_element..document.elements().len() as u32)
             .map(move |index| (index, document.get_element(index)))
             .take_while(move |(_, element)| element.fields.start < end)
@@ -78,6 +99,8 @@ impl<'a> Scope<'a> {
                     prefix_length,
                     fields,
                     first_element: index + 1,
+                    has_dotted_key,
+                    is_detached,
                 };
                 return Some(Part::Element(element, inner));
             }
@@ -87,7 +110,7 @@ impl<'a> Scope<'a> {
     }
 
     /// Returns a text that identifies the content of the element's table row.
-    pub fn compute_key(&self, settings: &Settings) -> CompactString {
+    pub fn compute_key(&self, settings: &Settings, has_exact_elements: bool) -> CompactString {
         let (mut key, mut content, mut clustering) =
             (CompactString::default(), Vec::new(), CLUSTERING_BYTES.iter());
         let append_hash = |key: &mut CompactString, hash: u128, byte_count: usize| {
@@ -99,9 +122,11 @@ impl<'a> Scope<'a> {
                 content.extend_from_slice(bytes);
             }
             content.push(tag);
-            clustering.next().inspect(|&&length| {
-                append_hash(&mut key, XxHash3_64::oneshot(text).into(), length)
-            });
+            if tag >> 1 != UNSTORED_TAG
+                && let Some(&length) = clustering.next()
+            {
+                append_hash(&mut key, XxHash3_64::oneshot(text).into(), length);
+            }
         };
         let is_stored = |field: &FlatField| {
             let mut paths = iterate_parent_paths(field.path).chain([field.path]).rev();
@@ -115,7 +140,15 @@ impl<'a> Scope<'a> {
                     continue;
                 }
             };
-            for field in self.iterate_fields(positions).filter(is_stored) {
+            for field in self.iterate_fields(positions) {
+                if !is_stored(&field) {
+                    // Its path and shape decide which objects the row has.
+                    if has_exact_elements {
+                        let tag = UNSTORED_TAG << 1 | u8::from(is_array_or_empty(&field));
+                        add_value(field.path, tag, &[]);
+                    }
+                    continue;
+                }
                 let (tag, text) = match field.value {
                     FlatValue::String(text) => (0, text),
                     FlatValue::Number(digits) => (1, digits),
