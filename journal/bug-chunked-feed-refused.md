@@ -17,6 +17,13 @@ tester's script then succeeded. A feed that gets further ahead of its validation
 
 **Second round.** A feed that got over 256 MiB ahead could still be refused. The buffer now grows to 1 GiB, the default
 of `--max-payload-bytes`, but beyond 256 MiB only while half of the memory budget is free. Without that condition one
-upload could take the budget from all other requests. A node with less free memory can still refuse such a feed.
+upload could take the budget from all other requests.
 The tests are `the_end_of_a_chunked_body_above_256_mib_is_noticed` and
 `a_large_buffer_leaves_half_of_the_memory_budget_free`. Spilling to disk would write each feed twice, and was not built.
+
+Three processes on a machine with a load average near 90 got feeds of 548 MiB, each with a price change 32 ms after the
+client had handed the last byte to its kernel. Before, the feed was registered second in 3 of 3 runs. Afterward it was
+first in 2, and refused in 1. That refusal was not traced. At 50 ms, with other rows, both builds kept the order.
+
+**Open.** A node with less free memory can still refuse such a feed:
+`the_end_of_a_chunked_body_above_half_of_the_memory_budget_is_noticed` is expected to fail.

@@ -129,6 +129,13 @@ mod tests {
         assert_eq!(read_chunks_ahead(256, 300 << 20), (false, 256 << 20));
     }
 
+    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
+    #[tokio::test]
+    #[should_panic(expected = "the last byte is unnoticed")]
+    async fn the_end_of_a_chunked_body_above_half_of_the_memory_budget_is_noticed() {
+        assert!(read_chunks_ahead(129, 1 << 30).0, "the last byte is unnoticed");
+    }
+
     fn assert_end_is_noticed(chunk_count: usize) {
         let (is_noticed, _) = read_chunks_ahead(chunk_count, MemoryBudget::DEFAULT_LIMIT_BYTES);
         assert!(is_noticed, "the last byte is unnoticed");

@@ -44,7 +44,7 @@ pub struct Checker {
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
     pub fail_task_refusal: Option<String>,
-    /// The hosts with an injected clock error, which never ends.
+    /// The hosts whose wall clock has jumped. A drift is tolerated on every host.
     clock_error_hosts: BTreeSet<usize>,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
@@ -117,12 +117,12 @@ impl Checker {
         self.counters.insert("leaders elected", self.leaders_by_term.len() as u64);
     }
 
-    pub fn record_clock_error(&mut self, host_index: usize) {
+    pub fn record_clock_error(&mut self, host_index: usize, has_jumped: bool) {
         self.has_wall_clock_errors = true;
-        self.clock_error_hosts.insert(host_index);
+        self.clock_error_hosts.extend(has_jumped.then_some(host_index));
     }
 
-    /// Whether a majority of a current voter set has wrong clocks, which is outside the fault model.
+    /// Whether a majority of a current voter set has wrong wall clocks (docs/promises.md).
     fn has_clock_errors_on_majority(&self) -> bool {
         self.newest_view.voter_sets.iter().any(|voters| {
             let hosts = voters.iter().filter_map(|id| self.hosts_by_node_id.get(id));

@@ -9,6 +9,9 @@ use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
 
 use super::Checker;
 
+/// The longest round trip without a fault. No message reveals a smaller error of the wall clocks.
+const MAX_UNDETECTABLE_CLOCK_ERROR: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Copy)]
 struct ListedRequest {
     write_id: usize,
@@ -46,11 +49,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
     );
     let (mut passed_count, mut resubmitted_count) = (0, 0);
     let (now, has_clock_errors) = (checker.now, checker.has_wall_clock_errors);
-    // Clock rates may differ by 10%, and a clock sample may be 1 s older than the write.
-    let get_clock_error = |arrived_at| match has_clock_errors {
-        true => (now - arrived_at + Duration::from_secs(1)) / 10,
-        false => Duration::ZERO,
-    };
+    let clock_error = if has_clock_errors { MAX_UNDETECTABLE_CLOCK_ERROR } else { Duration::ZERO };
     for request in history.listed.values_mut() {
         request.is_reservation &= writes.may_have_lost_reservation(request.write_id, now);
     }
@@ -93,7 +92,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             );
             passed_count += usize::from(is_passed);
         }
-        let is_later = |id| writes.precedes_all_attempts(write_id, id, get_clock_error);
+        let is_later = |id| writes.precedes_all_attempts(write_id, id, clock_error);
         // A task that was canceled or failed before this registration has no effect to revert.
         let get_task =
             |id| writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
@@ -232,11 +231,16 @@ mod tests {
 
     /// Registers two writes in reverse order while `clock_error_count` of 3 voters have wrong clocks.
     fn check_reordered_writes(clock_error_count: usize) {
-        let (mut checker, mut state) = (create_checker(26), TaskState::default());
+        let mut checker = create_checker(26);
+        checker.clock_error_hosts.extend(0..clock_error_count);
+        register_in_reverse_order(checker);
+    }
+
+    fn register_in_reverse_order(mut checker: Checker) {
+        let mut state = TaskState::default();
         checker.hosts_by_node_id = BTreeMap::from([(0, 0), (1, 1), (2, 2)]);
         let view = std::sync::Arc::get_mut(&mut checker.newest_view).unwrap();
         view.voter_sets = [(0..3).collect()].into();
-        checker.clock_error_hosts.extend(0..clock_error_count);
         for (index, write_id) in [(1, 1), (2, 0)] {
             let position = LogPosition { term: 1, index };
             state.apply(position, build_registration(write_id, index.into()));
@@ -254,6 +258,14 @@ mod tests {
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
     fn detects_reordered_writes_under_clock_errors_on_a_minority() {
         check_reordered_writes(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_under_drift_on_every_voter() {
+        let mut checker = create_checker(76);
+        (0..3).for_each(|index| checker.record_clock_error(index, false));
+        register_in_reverse_order(checker);
     }
 
     #[test]

@@ -100,16 +100,16 @@ impl WriteHistory {
     }
 
     /// Whether every attempt of `other_id` arrived over [`MAX_CONCURRENT_INTERVAL`] after every attempt
-    /// of `write_id`. `get_clock_error` gives a further margin for an arrival time.
+    /// of `write_id`. `clock_error` is a further margin.
     pub(super) fn precedes_all_attempts(
         &self,
         write_id: usize,
         other_id: usize,
-        get_clock_error: impl Fn(Duration) -> Duration,
+        clock_error: Duration,
     ) -> bool {
         let times = self.writes[write_id].last_arrived_at.zip(self.writes[other_id].arrived_at);
         times.is_some_and(|(time, other_time)| {
-            other_time > time + MAX_CONCURRENT_INTERVAL + get_clock_error(time)
+            other_time > time + MAX_CONCURRENT_INTERVAL + clock_error
         })
     }
 
