@@ -44,8 +44,10 @@ pub struct Checker {
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
     pub fail_task_refusal: Option<String>,
-    /// The hosts whose wall clock has jumped. A drift is tolerated on every host.
+    /// The hosts with an injected clock error, which never ends.
     clock_error_hosts: BTreeSet<usize>,
+    /// The hosts whose wall clock has never jumped. A drift is tolerated on every host.
+    continuous_clock_hosts: BTreeSet<usize>,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,
@@ -91,6 +93,11 @@ impl Checker {
         if applied.index != observation.applied_index {
             observation.applied_index = applied.index;
             let is_newest = applied.index > self.get_committed_index();
+            self.continuous_clock_hosts = hosts
+                .iter()
+                .filter(|host| !host.clock.has_jumped())
+                .map(|host| host.index)
+                .collect();
             node.read_state(|state| {
                 self.check_task_state(applied, state);
                 if is_newest {
@@ -117,15 +124,16 @@ impl Checker {
         self.counters.insert("leaders elected", self.leaders_by_term.len() as u64);
     }
 
-    pub fn record_clock_error(&mut self, host_index: usize, has_jumped: bool) {
+    pub fn record_clock_error(&mut self, host_index: usize) {
         self.has_wall_clock_errors = true;
-        self.clock_error_hosts.extend(has_jumped.then_some(host_index));
+        self.clock_error_hosts.insert(host_index);
     }
 
     /// Whether a majority of a current voter set has wrong wall clocks (docs/promises.md).
     fn has_clock_errors_on_majority(&self) -> bool {
         self.newest_view.voter_sets.iter().any(|voters| {
             let hosts = voters.iter().filter_map(|id| self.hosts_by_node_id.get(id));
+            let hosts = hosts.filter(|index| !self.continuous_clock_hosts.contains(index));
             hosts.filter(|index| self.clock_error_hosts.contains(index)).count() * 2 > voters.len()
         })
     }

@@ -264,7 +264,8 @@ mod tests {
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
     fn detects_reordered_writes_under_drift_on_every_voter() {
         let mut checker = create_checker(76);
-        (0..3).for_each(|index| checker.record_clock_error(index, false));
+        (0..3).for_each(|index| checker.record_clock_error(index));
+        checker.continuous_clock_hosts.extend(0..3);
         register_in_reverse_order(checker);
     }
 
