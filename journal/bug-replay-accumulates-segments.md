@@ -12,9 +12,11 @@ During a replay of 64,000 additions, the process had at most 1,251 mappings and 
 leader. Its index took at most 63 MB of disk, against 45 MB. None of these followed the segment count.
 
 **Fix.** Before a batch that the log has finished, the applier waits up to 1 s while a small merge runs and over 256
-segments of an index await one. Unfinished batches never wait. In samples every 2 s, the peak fell from 1,390 to 433
-segments (one run each, on a loaded machine). The excess over 256 is the last batch and the inputs of large merges.
+segments of an index await one. Unfinished batches never wait. In samples every 2 s on a loaded machine, the peak was
+1,390 segments before, and 433 and 1,112 in two runs after. The second had three times as many runnable threads as
+cores. Its excess was probably the inputs of large merges, which get only spare CPU time, but that was not traced.
 
 **Test.** `a_replay_waits_for_a_running_merge_of_many_small_segments`.
 
-**Cost and limit.** A replay can wait for merges. It does not wait for a large one, which may take minutes or be deferred.
+**Cost and limit.** A replay can wait for merges. It does not wait for a large one, which may take minutes or be deferred,
+so the total number of segments has no fixed bound.
