@@ -453,3 +453,30 @@ fn a_repeated_dotted_key_stays_removed_with_its_object_of_version_2() {
         "the dotted key is restored"
     );
 }
+
+#[test]
+fn a_repeated_array_keeps_a_dotted_key_that_followed_its_replacement() {
+    let array = (4, r#"POST"p":[4]"#);
+    let writes = [array, (5, r#""p":null,"p.b":5"#), (6, r#""p":6"#), array];
+    let expected = create_row(1, r#""p":6,"p.b":5"#);
+    assert_eq!(read_last_document(&create_upgraded_engine(&[], &writes)), Some(expected));
+}
+
+/// A known issue. The log takes the two values of `p.a` for one.
+#[test]
+#[should_panic(expected = "the dotted key remains")]
+fn a_late_key_is_removed_below_a_path_that_a_replacement_stored_twice() {
+    let writes = [
+        (1, r#"POST"p":{"a":1},"p.a":1"#),
+        (2, r#""p.a":{}"#),
+        (4, r#""p.a":{}"#),
+        (5, r#""p.a":{}"#),
+        (3, r#""p.a.b":3"#),
+    ];
+    let expected = Some(create_row(1, r#""p":{"a":1},"p.a":{}"#));
+    assert_eq!(
+        read_last_document(&create_upgraded_engine(&[], &writes)),
+        expected,
+        "the dotted key remains"
+    );
+}

@@ -16,7 +16,7 @@ use crate::versioning::{
     MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion, is_large_object,
     prune_object,
 };
-use crate::{RawField, get_top_level_name, push_field, unescape_string};
+use crate::{RawField, get_top_level_name, iterate_fields, push_field, unescape_string};
 
 /// Most bytes of the values that a floor's filter reads, and of the other kept values.
 const MAX_KEPT_BYTES: usize = 4096;
@@ -155,6 +155,15 @@ impl VersionedDocument<'_> {
         let nested_result = &mut WriteResult::default();
         let outcome = document.apply_write(write, nested_result);
         result.pending_states.append(&mut nested_result.pending_states);
+        // `lower_floor` does not notice that a late parent removes a newer dotted key that matched.
+        if let PastState::Json(json) = &old_state
+            && document.floor == removed.stamp.floor
+            && matches!(write.action, Action::Update(_))
+            && iterate_fields(json)
+                .any(|it| it.key.contains('.') && !document.editor.has_value(it.key))
+        {
+            return Err(self.create_restoration_error());
+        }
         if outcome.is_err() {
             return Ok(false);
         }

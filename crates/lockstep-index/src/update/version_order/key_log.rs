@@ -163,7 +163,11 @@ pub(super) fn log_change<'a>(
 fn append_write<'a>(log: &mut DottedWrites<&'a str>, write: KeyWrite<&'a str>) {
     let writes = &mut log.writes;
     if write.value.starts_with('{') {
-        writes.retain(|other| strip_parent_path(other.key, write.key).is_none());
+        // A top-level dotted key replaces nothing in the object beside it.
+        let is_beside_object = !write.is_nested && log.base.is_some();
+        writes.retain(|it| {
+            strip_parent_path(it.key, write.key).is_none() || is_beside_object && it.is_nested
+        });
     }
     if let Some(last) = writes.iter_mut().rfind(|it| are_overlapping(it.key, write.key))
         && (last.key, last.version, last.is_derived) == (write.key, write.version, false)

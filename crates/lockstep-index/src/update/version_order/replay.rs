@@ -26,7 +26,7 @@ pub(super) struct Replay<'a> {
 
 #[derive(Default)]
 struct NewerWrites<'a> {
-    /// In version order, each with whether it was in a log.
+    /// In version order, each with whether it must be logged.
     entries: Vec<(KeyWrite<&'a str>, bool)>,
     indexes_by_key: HashMap<&'a str, Vec<usize>>,
     /// Whether cluster version 2 may have applied the late write. It did not order dotted keys by
@@ -48,6 +48,21 @@ impl<'a> NewerWrites<'a> {
     fn iterate_parents(&self, key: &str, start: usize) -> impl Iterator<Item = &KeyWrite<&'a str>> {
         let indexes = iterate_parent_paths(key).filter_map(|it| self.indexes_by_key.get(it));
         indexes.flatten().filter(move |index| **index >= start).map(|index| &self.entries[*index].0)
+    }
+
+    /// Marks the dotted keys that share a version with a dotted parent, and that parent. The order of
+    /// their fields, which a replacement changes, may be the only record of their arrival.
+    fn require_tied_keys(&mut self) {
+        for index in 0..self.entries.len() {
+            let KeyWrite { key, version, .. } = self.entries[index].0;
+            let parents =
+                iterate_parent_paths(key).skip(1).filter_map(|it| self.indexes_by_key.get(it));
+            for &parent in parents.flatten() {
+                if self.entries[parent].0.version == version {
+                    (self.entries[parent].1, self.entries[index].1) = (true, true);
+                }
+            }
+        }
     }
 
     /// Whether `key` is outdated instead of invalid if it leads through an array before `start`.
@@ -262,6 +277,9 @@ impl<'a> VersionedDocument<'a> {
         for (index, (write, _)) in writes.entries.iter().enumerate() {
             writes.indexes_by_key.entry(write.key).or_default().push(index);
         }
+        if matches!(action, Action::Replace(_)) {
+            writes.require_tied_keys();
+        }
         for field in iterate_fields(action.get_row()) {
             self.check_dropped_arrays(&writes, (field.key, version), 0)?;
         }
@@ -298,6 +316,17 @@ impl<'a> VersionedDocument<'a> {
         replay: &mut Replay<'a>,
     ) -> Result<(Vec<&'a str>, (bool, bool)), ApiError> {
         let tied_keys = self.collect_tied_keys(row, version);
+        // As in `redo_newer_writes`, a key that is removed in any case passes an array.
+        for RawField { key, .. } in iterate_fields(row) {
+            if !replay.writes.overlaps_version_2
+                && replay.writes.removes_key(key, 0)
+                && self.editor.find_kind(key).is_none()
+            {
+                self.editor.insert_flat_field(RawField { key, value: "null" }, version);
+                replay.fields.placeholders.insert(key);
+                replay.fields.old_versions.entry(key).or_insert(version);
+            }
+        }
         // The row may replace the object that one of its keys has entered.
         for field in iterate_fields(row).filter(|field| tied_keys.contains(field.key)) {
             self.check_gaps(&replay.writes, (field.key, version), 0)?;
@@ -346,11 +375,20 @@ impl<'a> VersionedDocument<'a> {
             let (Self { rules, editor, history, dotted_writes, .. }, field) =
                 (&mut *self, RawField { key, value });
             let is_below_array = editor.find_kind(key).is_none();
+            // The write was accepted, so an unlogged one may have replaced the array before it.
+            let may_follow_gap = || {
+                writes
+                    .iterate_parents(key, next_index)
+                    .any(|it| it.gap.is_some_and(|[first, _]| first <= version))
+            };
             let stays_flat = editor.pinned_keys.contains(key)
                 || is_below_array
-                    && writes.overlaps_version_2
-                    && fields.old_versions.contains_key(key);
-            if stays_flat && editor.get_version(key).is_none() {
+                    && fields.old_versions.contains_key(key)
+                    && (writes.overlaps_version_2 || may_follow_gap());
+            // A key that is removed in any case stays in the log, since it may remove other keys.
+            let is_temporary =
+                is_below_array && !writes.overlaps_version_2 && writes.removes_key(key, next_index);
+            if (stays_flat || is_temporary) && editor.get_version(key).is_none() {
                 editor.insert_flat_field(RawField { key, value: "null" }, version);
                 fields.placeholders.insert(key);
             } else if is_below_array

@@ -14,6 +14,10 @@ use crate::version_order::read_seed_count;
 /// A version, and the argument of `create_task`.
 type Write = (usize, String);
 
+/// Seeds of `run_seeds` that have shown bugs.
+const REGRESSION_SEEDS: [u64; 11] =
+    [1235, 1977, 1980, 3557, 3679, 4385, 5051, 5974, 6955, 7947, 13548];
+
 /// Every number in the members is `number`.
 fn generate_members(random: &mut StdRng, number: usize) -> String {
     let keys = ["p", "p", "p", "p.a", "p.a", "p.b", "p.a.a", "p.a.b"];
@@ -86,7 +90,7 @@ fn compute_expectation(reference: &TestEngine, writes: &[&Write]) -> Option<Opti
 fn run_seeds(write_count: usize, version_count: usize, filter_probability: f64) -> f64 {
     let (engine, reference) = (TestEngine::new(), TestEngine::new());
     let (mut task_count, mut refused_count) = (0, 0);
-    for seed in 0..read_seed_count() {
+    for seed in (0..read_seed_count()).chain(REGRESSION_SEEDS) {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut writes = Vec::from_iter((0..write_count).map(|index| {
             let write = match random.random_bool(filter_probability) {
