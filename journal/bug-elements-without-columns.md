@@ -17,11 +17,16 @@ documents, and the answer does not depend on the segment layout.
 With the exclusions `offers` and `!offers.ended`, such a condition would now show that an excluded attribute
 exists. It gets 400, as it did with `offers.*`.
 
-**Tests.** `element_properties`, `version_2_filters` and
+A late versioned deletion had the same fault, because a past state held only the attributes that the filter
+names. It now holds the whole object, and the task fails if the history has only a part of it.
+
+**Tests.** `a_late_element_condition_reads_the_members_that_it_does_not_name`,
+`element_properties`, `version_2_filters` and
 `an_element_condition_cannot_show_that_an_excluded_attribute_exists`.
 
 **Cost.** In an older index, the first affected condition after a start or a merge reads the new segments on
 up to 8 threads and cannot be canceled. The columns of the affected documents are then held in memory.
-Making `offers` filterable avoids both.
+Making `offers` filterable avoids both. With 500,000 small documents of 0.2.0, of which 375,000 were affected,
+the first request took 162 ms in a debug build and the second 2 ms.
 
 **Rejected.** Rebuilding the stored columns would change the result of a logged deletion.

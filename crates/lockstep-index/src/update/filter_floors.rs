@@ -44,6 +44,8 @@ pub(super) fn list_filter_paths(filter: &Filter) -> Vec<String> {
         paths.insert(path.to_owned());
         Ok(())
     });
+    // Any member makes an object an element, which satisfies a negative condition.
+    paths.extend(filter.list_negative_element_paths().into_iter().map(str::to_owned));
     paths.into_iter().collect()
 }
 

@@ -173,3 +173,33 @@ fn a_deleted_document_keeps_a_filterable_path_beside_large_values() {
         assert_rejected(&engine, create_deletion("product.text EXISTS OR product.0 EXISTS", 3));
     }
 }
+
+#[test]
+fn a_late_element_condition_reads_the_members_that_it_does_not_name() {
+    for (part, update) in [
+        (
+            json!({ "id": 1, "name": "pad", "offers.shop": 1 }),
+            json!({ "id": 1, "offers.ended": 1 }),
+        ),
+        (
+            json!({ "id": 1, "name": "pad", "offers": { "main": { "text": "x".repeat(300) } } }),
+            json!({ "id": 1, "offers": { "main": { "ended": 1 } } }),
+        ),
+    ] {
+        let engine = create_engine();
+        let path = if part["offers"].is_null() { "offers" } else { "offers.main" };
+        apply_tasks(
+            &engine,
+            [
+                Task::update_settings(json!({ "filterableAttributes": [format!("{path}.ended")] })),
+                Task::replace_documents(part).with_version(1),
+                Task::update_documents(update).with_version(5),
+            ],
+        );
+        let expected = list_values(&engine);
+        let outcome = engine.apply_task(create_deletion(&format!("NOT {path}.{{ended != 1}}"), 3));
+        assert_eq!(list_values(&engine), expected);
+        // The history does not keep the large object.
+        assert_eq!(outcome.error.is_none(), path == "offers");
+    }
+}
