@@ -47,5 +47,5 @@ The simulator counts both kinds, and every other check still applies.
 | 3059 | A majority of the voters (3 of 4) has wrong clocks at the registration, which is outside the fault model. The cluster time had jumped by 5 s |
 
 The second exemption at first covered a tolerated drift too, and any clock error added a tenth of the write's age plus
-100 ms. It now needs a jump of the wall clocks, and the margin is 50 ms. None of seeds 1,000 to 4,999 uses the exemption.
+100 ms. It now needs a jump of the wall clocks, and the margin is 50 ms. None of seeds 1,000 to 8,499 uses the exemption.
 Test: `detects_reordered_writes_under_drift_on_every_voter`.
