@@ -94,12 +94,17 @@ impl Schema {
 
     /// Whether both schemas build the same text sections.
     pub fn has_same_text(&self, other: &Self) -> bool {
+        self.has_same_text_in_version_2(other)
+            && list_ranked_attributes(&self.settings) == list_ranked_attributes(&other.settings)
+    }
+
+    /// Whether a task of cluster version 2 keeps the text sections when it changes the schema.
+    pub fn has_same_text_in_version_2(&self, other: &Self) -> bool {
         let [left, right] = [&self.settings, &other.settings].map(|settings| {
             let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
             (
                 attributes.map(BTreeSet::from_iter),
                 find_fallback_title(settings),
-                list_ranked_attributes(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 crate::analysis::TokenizerOptions::from(settings),

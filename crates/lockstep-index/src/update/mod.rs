@@ -148,8 +148,9 @@ impl<'a> TaskApplier<'a> {
                         (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None)
                     }
                 };
+                let engine_version = self.version.engine_version;
                 self.change_index(index_uid, *allow_index_creation, |index| {
-                    if reindex::update_settings(files, index, &patch, prepared)? {
+                    if reindex::update_settings(files, index, &patch, prepared, engine_version)? {
                         index.metadata.epoch = task.uid;
                     }
                     Ok(())

@@ -40,7 +40,13 @@ impl PreparedSettings {
     ) -> io::Result<Option<Self>> {
         let (mut result, base_hash) = (index.clone(), index.schema.hash);
         result.pending_merges.clear();
-        let outcome = split_error(update_settings(files, &mut result, &patch, None))?;
+        let outcome = split_error(update_settings(
+            files,
+            &mut result,
+            &patch,
+            None,
+            lockstep_types::ENGINE_VERSION,
+        ))?;
         Ok(outcome.ok().map(|_| Self { patch, base_hash, result }))
     }
 
@@ -108,9 +114,14 @@ pub(super) fn update_settings(
     index: &mut IndexView,
     patch: &SettingsPatch,
     prepared: Option<&PreparedSettings>,
+    engine_version: u32,
 ) -> Result<bool, TaskError> {
     let schema = derive_schema(index, patch, prepared)?;
-    let rebuilds_text = !schema.has_same_text(&index.schema);
+    let changes_text = !schema.has_same_text(&index.schema);
+    let rebuilds_text =
+        changes_text && (engine_version >= 3 || !schema.has_same_text_in_version_2(&index.schema));
+    // A task is prepared under the newest rules.
+    let prepared = prepared.filter(|_| rebuilds_text == changes_text);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
     if rebuilds_columns {
