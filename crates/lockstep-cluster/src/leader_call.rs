@@ -203,8 +203,12 @@ impl LeaderCalls {
                  time. Retry it with the same `Idempotency-Key`.",
             )
         } else {
-            last_error
-                .unwrap_or_else(|| build_no_quorum_error("no leader with a majority is reachable"))
+            last_error.unwrap_or_else(|| match self.consensus.get_membership_blocker() {
+                Some(blocker) => {
+                    build_no_quorum_error(format_args!("no leader contacts this node ({blocker})"))
+                }
+                None => build_no_quorum_error("no leader with a majority is reachable"),
+            })
         })
     }
 

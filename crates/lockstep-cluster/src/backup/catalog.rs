@@ -240,11 +240,14 @@ impl BackupCatalog {
         Ok(())
     }
 
-    pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
+    pub(super) fn read_last_batch(&self) -> Result<Option<ArchivedBatch>, BackupError> {
         let last_file =
             self.list_numbers(ARCHIVE_NAME)?.pop().map(|uid| self.read_archive_file(uid));
-        let last_batch = last_file.transpose()?.and_then(|mut batches| batches.pop());
-        let end = last_batch.map(|batch| (batch.uid, batch.digest));
+        Ok(last_file.transpose()?.and_then(|mut batches| batches.pop()))
+    }
+
+    pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
+        let end = self.read_last_batch()?.map(|batch| (batch.uid, batch.digest));
         Ok(ArchiveWriter { catalog: self.clone(), open_batches: Vec::new(), end })
     }
 

@@ -9,7 +9,8 @@ use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState, TaskStatu
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::versions::BACKUP;
 use lockstep_types::{
-    BatchUid, Checkpoint, Digest, IndexFile, PayloadRef, TaskUid, TimestampMicros, VerifiedPayload,
+    BatchUid, Checkpoint, Digest, DocumentFormat, IndexFile, IndexOperation, PayloadRef, TaskUid,
+    TimestampMicros, VerifiedPayload,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,9 @@ pub struct Generation {
     pub cluster_id: Option<ClusterId>,
     pub log_position: LogPosition,
     pub last_task_uid: Option<TaskUid>,
+    /// The timestamp of that task, if it is known.
+    #[serde(default)]
+    pub last_enqueued_at: Option<TimestampMicros>,
     /// Taken between two periodic generations, after a gap or a restored index. It does not count
     /// toward the number to keep, so it never shortens the history.
     #[serde(default)]
@@ -72,8 +76,16 @@ impl Generation {
                 BackupError::Unusable(format!("cannot decode the task state: {error}"))
             })?;
         let last_task_uid = state.last_task_uid();
+        let last_enqueued_at = last_task_uid.and_then(|uid| find_enqueued_at(&state, uid));
         Ok((
-            Self { manifest, cluster_id, log_position, last_task_uid, is_additional: false },
+            Self {
+                manifest,
+                cluster_id,
+                log_position,
+                last_task_uid,
+                last_enqueued_at,
+                is_additional: false,
+            },
             state,
         ))
     }
@@ -143,6 +155,29 @@ pub struct ArchivedBatch {
     pub tasks: Vec<ArchivedTask>,
 }
 
+impl ArchivedBatch {
+    /// The oldest `ENGINE_VERSION` of a client that keeps all that a restore needs. A client decodes
+    /// and encodes each batch, which drops the fields that it does not know.
+    pub fn get_min_client_version(&self) -> u32 {
+        let needs_version_3 = |ArchivedTask { replay, record, summary, .. }: &ArchivedTask| {
+            replay.deleted_task_uids.is_some()
+                || summary.is_some()
+                || (replay.has_failed && record.is_none())
+                || matches!(
+                    replay.operation,
+                    Some(IndexOperation::WriteDocuments {
+                        format: DocumentFormat::StoredNdjson,
+                        ..
+                    })
+                )
+        };
+        if self.engine_version >= 3 && self.tasks.iter().any(needs_version_3) { 3 } else { 2 }
+    }
+}
+
+/// The request header with the `ENGINE_VERSION` of an archive's client. Release 0.2.0 sends none.
+pub const CLIENT_VERSION_HEADER: &str = "lockstep-client-version";
+
 /// A node's answer to a request for the batches from some uid on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchivePage {
@@ -151,6 +186,11 @@ pub struct ArchivePage {
     pub batches: Vec<ArchivedBatch>,
     /// The digest of the batch before the requested one, if the node still knows it.
     pub previous_digest: Option<Digest>,
+    /// How far the cluster's history reaches. A node of release 0.2.0 sends neither field.
+    #[serde(default)]
+    pub finished_batch_count: Option<u64>,
+    #[serde(default)]
+    pub next_task_uid: Option<TaskUid>,
     /// Holds the large payloads open.
     pub location: Option<BackupLocation>,
     /// Present if they are newer than the client's.
@@ -186,6 +226,17 @@ pub(super) fn verify_record<'a>(
         (compute_hash(body).0 == *hash).then(|| (u32::from_le_bytes(*version), body))
     });
     verified.ok_or_else(|| BackupError::Corrupt(name.to_owned()))
+}
+
+/// Returns `None` for a failed task, whose timestamp a recovery may have replaced.
+pub(super) fn get_enqueued_at(task: &ReplayTask) -> Option<TimestampMicros> {
+    (!task.is_failed_by_operator).then_some(task.enqueued_at)
+}
+
+/// Returns `None` if the task is neither retained nor in the history.
+pub(super) fn find_enqueued_at(state: &TaskState, uid: TaskUid) -> Option<TimestampMicros> {
+    let retained = state.get_replay_tasks_from(uid).next().filter(|task| task.uid == uid);
+    retained.and_then(get_enqueued_at).or_else(|| Some(state.get_task(uid)?.enqueued_at))
 }
 
 pub(super) fn to_file(payload: &PayloadRef) -> IndexFile {

@@ -8,11 +8,12 @@
 //! | --- | --- |
 //! | `format`, `migration`, `repetition` | What nodes send and directories hold |
 //! | `source`, `pins`, `index_replay` | A running node |
-//! | `directory`, `catalog`, `timeline` | A backup directory |
+//! | `directory`, `catalog`, `timeline`, `fork_check` | A backup directory |
 //! | `founding`, `founding_check` | A stopped node |
 
 mod catalog;
 mod directory;
+mod fork_check;
 mod format;
 mod founding;
 mod founding_check;
@@ -28,9 +29,10 @@ use std::path::PathBuf;
 
 pub use catalog::{ArchiveWriter, BackupCatalog};
 pub use directory::{BackupDirectory, BackupFileWriter};
+pub use fork_check::LastTasks;
 pub use format::{
-    ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest, Generation,
-    decode_record, encode_record,
+    ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
+    CLIENT_VERSION_HEADER, Generation, decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, RestorePlan, StoppedNode};
 pub use index_replay::{ReplayProgress, ReplayRequest};

@@ -310,7 +310,12 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
         let floor_digest = floor.filter(|floor| floor.batch_uid == uid).map(|floor| floor.digest);
         floor_digest.or_else(|| state.get_replay_batch(uid)?.digest)
     });
-    let mut page = ArchivePage { previous_digest, ..Default::default() };
+    let mut page = ArchivePage {
+        previous_digest,
+        finished_batch_count: Some(state.next_unfinished_batch_uid()),
+        next_task_uid: Some(state.next_task_uid()),
+        ..Default::default()
+    };
     let (mut task_count, mut payload_bytes) = (0, 0);
     let mut next_task_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
     let first_uid = requested_uid.max(floor.map_or(0, |floor| floor.batch_uid + 1));

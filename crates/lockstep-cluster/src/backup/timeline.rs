@@ -5,12 +5,13 @@ use std::collections::{BTreeSet, VecDeque};
 use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState, TaskStatus};
 use lockstep_types::{
     BatchInput, BatchUid, EngineError, IndexEngine, IndexOperation, TaskInput, TaskUid,
-    VerifiedPayload,
+    TimestampMicros, VerifiedPayload,
 };
 
 use super::BackupError;
 use super::catalog::BackupCatalog;
-use super::format::{ArchivedTask, Generation};
+use super::fork_check::ArchiveValidator;
+use super::format::{ArchivedTask, Generation, get_enqueued_at};
 
 const COPY_CHUNK_BYTES: usize = 8 << 20;
 
@@ -66,6 +67,10 @@ pub struct Timeline {
     unfinished_uids: BTreeSet<TaskUid>,
     archived_tasks: VecDeque<(ArchivedTask, u32)>,
     archive_files: std::vec::IntoIter<BatchUid>,
+    validator: ArchiveValidator,
+    /// Whether the archive after `archived_tasks` belongs to another history.
+    is_archive_forked: bool,
+    last_task: Option<(TaskUid, TimestampMicros)>,
 }
 
 impl Timeline {
@@ -110,6 +115,9 @@ impl Timeline {
         let unfinished_tasks = state.get_replay_tasks_from(unfinished_uid.max(next_task_uid));
         let timeline = Self {
             catalog: catalog.clone(),
+            validator: ArchiveValidator::new(&generation, &state),
+            is_archive_forked: false,
+            last_task: generation.last_task_uid.zip(generation.last_enqueued_at),
             generation,
             next_task_uid,
             skipped_uids: state.skipped_task_uids().to_vec(),
@@ -127,8 +135,13 @@ impl Timeline {
         gap.map_or(self.next_task_uid, |gap| gap.end)
     }
 
+    /// The uid and the timestamp of the last task that the generation holds or that was read.
+    pub fn get_last_task(&self) -> Option<(TaskUid, TimestampMicros)> {
+        self.last_task
+    }
+
     /// Returns `None` after `until_uid`, or at the end if that is `None`. Fails if the backup ends
-    /// before `until_uid` or has a gap.
+    /// before `until_uid` or has a gap or a fork.
     pub fn read_next_task(
         &mut self,
         until_uid: Option<TaskUid>,
@@ -139,11 +152,18 @@ impl Timeline {
         }
         loop {
             while self.archived_tasks.pop_front_if(|(task, _)| task.replay.uid < uid).is_some() {}
-            let is_empty = self.archived_tasks.is_empty();
-            let Some(first_uid) = is_empty.then(|| self.archive_files.next()).flatten() else {
+            let needs_file = self.archived_tasks.is_empty() && !self.is_archive_forked;
+            let Some(first_uid) = needs_file.then(|| self.archive_files.next()).flatten() else {
                 break;
             };
             for batch in self.catalog.read_archive_file(first_uid)? {
+                if !self.validator.accept_batch(&batch) {
+                    self.is_archive_forked = true;
+                    // Up to its last task, only the generation is known to have its own history.
+                    let last_uid = self.generation.last_task_uid;
+                    self.archived_tasks.retain(|(task, _)| Some(task.replay.uid) > last_uid);
+                    break;
+                }
                 let tasks = batch.tasks.into_iter().map(|task| (task, batch.engine_version));
                 self.archived_tasks.extend(tasks);
             }
@@ -157,9 +177,15 @@ impl Timeline {
         match (archived.or(known), until_uid) {
             (Some(task), _) => {
                 self.next_task_uid = uid + 1;
+                self.last_task = self.last_task.max(Some(uid).zip(get_enqueued_at(&task.0.replay)));
                 Ok(Some(task))
             }
             (None, _) if !self.archived_tasks.is_empty() => Err(BackupError::Gap(uid)),
+            (None, _) if self.is_archive_forked => Err(BackupError::Unusable(format!(
+                "the cluster's history has forked, and the backup holds tasks of both histories; to \
+                 restore only that of the generation, add `--until-task {}`",
+                uid.saturating_sub(1)
+            ))),
             (None, None) => Ok(None),
             (None, Some(until_uid)) => Err(BackupError::Unusable(format!(
                 "`--until-task` is {until_uid}, but the backup ends before task {uid}"

@@ -1,7 +1,9 @@
 //! The routes that `lockstep backup` and `lockstep restore-index` call.
 
 use lockstep_cluster::TaskRequest;
-use lockstep_cluster::backup::{BackupLocation, ReplayRequest, encode_record, redirect_operation};
+use lockstep_cluster::backup::{
+    BackupLocation, CLIENT_VERSION_HEADER, ReplayRequest, encode_record, redirect_operation,
+};
 use lockstep_index::SettingsPatch;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
@@ -106,7 +108,23 @@ pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -
     let page = api.call_node(|node| async move {
         node.backups().read_archive_page(batch_uid, key_revision).await
     });
-    Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&page.await?)))
+    let page = page.await?;
+    let header = request.head.headers.get(CLIENT_VERSION_HEADER);
+    let client_version = header.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(2);
+    if let Some(batch) = page.batches.iter().find(|it| it.get_min_client_version() > client_version)
+    {
+        if let Some(location) = page.location {
+            api.call_node(|node| async move { node.backups().close_backup(location).await })
+                .await?;
+        }
+        return Err(api_error!(
+            ErrorCode::BadRequest,
+            "This `lockstep` binary is too old to read batch {}. Run the same command with the \
+             binary of the nodes.",
+            batch.uid
+        ));
+    }
+    Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&page)))
 }
 
 pub(super) async fn update_archive(api: &Api, request: &mut Request, _: &Access) -> ApiResult {

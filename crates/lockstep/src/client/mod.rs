@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryFutureExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
@@ -23,7 +25,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
-    /// Node URLs, separated by commas. The next is tried when one is unreachable.
+    /// Node URLs, separated by commas. The next is tried when one is unreachable or not fresh.
     #[arg(long = "url", value_delimiter = ',', default_value = "http://127.0.0.1:7700")]
     urls: Vec<reqwest::Url>,
     #[command(flatten)]
@@ -79,18 +81,27 @@ impl Client {
         self.url_index.load(Ordering::Relaxed)
     }
 
-    /// Directs later requests to the first node from `first_index` on that responds. A paused node
-    /// accepts connections, and would hold a request for its whole timeout.
-    pub async fn select_responsive_url(&self, first_index: usize) {
-        let mut index = first_index;
-        for _ in 1..self.urls.len() {
-            let probe = self.build_request(index, Method::GET, "/health").timeout(PROBE_TIMEOUT);
-            match probe.send().await {
-                Ok(_) => break,
-                Err(_) => index += 1,
+    /// Directs later requests to the first node from `first_index` on that is fresh, or else to the
+    /// first that responds. A paused or removed node would hold a request for its whole timeout.
+    /// Returns whether it has found a fresh node among several.
+    pub async fn select_responsive_url(&self, first_index: usize) -> bool {
+        let probe_node = |index| {
+            let probe = self.build_request(index, Method::GET, "/health/fresh");
+            probe.timeout(PROBE_TIMEOUT).send().map_ok(move |response| (index, response.status()))
+        };
+        let indexes = (first_index..first_index + self.urls.len()).filter(|_| self.urls.len() > 1);
+        let mut probes = FuturesOrdered::from_iter(indexes.map(probe_node));
+        let mut responsive_index = None;
+        while let Some(result) = probes.next().await {
+            let Ok((index, status)) = result else { continue };
+            if status.is_success() {
+                self.url_index.fetch_max(index, Ordering::Relaxed);
+                return true;
             }
+            responsive_index.get_or_insert(index);
         }
-        self.url_index.fetch_max(index, Ordering::Relaxed);
+        self.url_index.fetch_max(responsive_index.unwrap_or(first_index), Ordering::Relaxed);
+        false
     }
 
     /// Successive values of `attempt` select successive nodes.
@@ -120,26 +131,39 @@ impl Client {
         Err(ResponseError { status, message: message.unwrap_or(body) }.into())
     }
 
-    /// Calls the first node that accepts a connection. An empty response becomes `null`.
+    /// Calls the first node that accepts a connection, and a fresh one if that node answers 503 and
+    /// has lost its lease. An empty response becomes `null`.
     pub async fn call_route(
         &self,
         method: Method,
         path: &str,
         body: Option<Value>,
     ) -> Result<Value> {
-        let mut attempt = 0;
+        let mut index = self.get_url_index();
+        let end_index = index + self.urls.len();
         let response = loop {
-            let mut request =
-                self.build_request(self.get_url_index() + attempt, method.clone(), path);
+            let mut request = self.build_request(index, method.clone(), path);
             if let Some(body) = &body {
                 request = request.json(body);
             }
-            attempt += 1;
-            match Self::send_request(request).await {
-                Err(error)
-                    if attempt < self.urls.len()
-                        && error.downcast_ref().is_some_and(reqwest::Error::is_connect) => {}
-                result => break result?,
+            let error = match Self::send_request(request).await {
+                Ok(response) => break response,
+                Err(error) => error,
+            };
+            let status = error.downcast_ref::<ResponseError>().map(|error| error.status);
+            index = if error.downcast_ref().is_some_and(reqwest::Error::is_connect) {
+                index + 1
+            } else if status == Some(StatusCode::SERVICE_UNAVAILABLE)
+                // A node stays fresh for one lease period after its removal.
+                && self.select_responsive_url(index).await
+                && self.get_url_index() > index
+            {
+                self.get_url_index()
+            } else {
+                end_index
+            };
+            if index >= end_index {
+                return Err(error);
             }
         };
         if response.status() == StatusCode::NO_CONTENT {

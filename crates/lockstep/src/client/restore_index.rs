@@ -251,6 +251,21 @@ impl IndexRestore<'_> {
         Ok(status["clusterId"].as_str() == cluster_id.as_deref())
     }
 
+    /// Whether the cluster's history includes the last task of `timeline`, and not only its uid.
+    async fn has_last_task(&self, timeline: &Timeline) -> Result<bool> {
+        let Some((uid, expected_micros)) = timeline.get_last_task() else { return Ok(true) };
+        let Some(task) = find_resource(&self.submitter, &format!("/tasks/{uid}")).await? else {
+            return self.is_registered(uid).await;
+        };
+        let text = task["enqueuedAt"].as_str().context("the task has no `enqueuedAt`")?;
+        Ok(text.parse::<jiff::Timestamp>()?.as_microsecond() as u64 == expected_micros)
+    }
+
+    async fn is_registered(&self, uid: TaskUid) -> Result<bool> {
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        Ok(status["lastRegisteredTaskUid"].as_u64() >= Some(uid))
+    }
+
     /// Checks that the cluster has the tasks after the end of `timeline`, unless none is needed.
     async fn check_continuation(
         &self,
@@ -264,8 +279,7 @@ impl IndexRestore<'_> {
             ensure!(until_task_uid.is_none(), "--skip-task is {uid}, which is after --until-task");
             let Some(task) = find_resource(&self.submitter, &format!("/tasks/{uid}")).await? else {
                 // The replay checks a task that was deleted from the history.
-                let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
-                let is_registered = status["lastRegisteredTaskUid"].as_u64() >= Some(*uid);
+                let is_registered = self.is_registered(*uid).await?;
                 ensure!(is_registered, "--skip-task is {uid}, and no task has that uid yet");
                 continue;
             };
@@ -277,6 +291,11 @@ impl IndexRestore<'_> {
             ensure!(
                 self.is_same_cluster(timeline).await?,
                 "the backup is of another cluster, so later tasks cannot be replayed; {advice}"
+            );
+            ensure!(
+                self.has_last_task(timeline).await?,
+                "the cluster has lost tasks of the backup: its history has forked, so later tasks \
+                 cannot be replayed; {advice}"
             );
             ensure!(
                 first_retained_uid <= next_uid,

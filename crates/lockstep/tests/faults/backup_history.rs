@@ -219,3 +219,22 @@ async fn backup_age_grows_after_a_backup_from_a_node_with_a_fast_clock() -> Resu
     }
     Ok(())
 }
+
+/// Release 0.2.0 sends no version, and would archive a task deletion without its tasks.
+#[tokio::test]
+async fn archive_refuses_an_old_client_only_from_a_batch_that_it_would_truncate() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), "/cluster/archive?batch=0");
+    pin_tasks(&client).await?;
+    let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..5000)).await?;
+    client.build_request(Method::GET, path).send().await?.error_for_status()?;
+    client.run_task(Method::DELETE, &format!("/tasks?uids={uid}"), &json!({})).await?;
+    // More requests than a node has open backups.
+    for _ in 0..10 {
+        let response = client.get(path).await?;
+        assert!(response.body.to_string().contains("too old"), "{}", response.body);
+    }
+    let request = client.build_request(Method::GET, path).header("Lockstep-Client-Version", 3);
+    request.send().await?.error_for_status()?;
+    Ok(())
+}

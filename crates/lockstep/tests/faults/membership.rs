@@ -170,3 +170,27 @@ pub(crate) async fn verify_no_request_failed(
     assert!(failures.is_empty(), "{failures:#?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn commands_skip_a_removed_node_that_is_first_in_the_urls() -> Result<()> {
+    let options = create_options().with_node_count(3);
+    let mut cluster =
+        Cluster::start(options.with_arguments(&["--write-timeout-ms", "10000"])).await?;
+    let removed = cluster.join_node(0, &["--non-voting"])?;
+    let second = cluster.join_node(0, &["--non-voting"])?;
+    cluster.wait_until_fresh(&[removed, second]).await?;
+    let urls = [removed, 0, 1, 2].map(|node| cluster.get_client(node).url).join(",");
+    cluster.run_command(&["cluster", "remove", &cluster.get_name(removed), "--url", &urls]).await?;
+    wait_for_status_field(&cluster, removed, "/membershipBlocker").await?;
+
+    let (name, url) = (cluster.get_name(second), cluster.get_client(removed).url);
+    let error =
+        cluster.run_command(&["cluster", "remove", &name, "--url", &url]).await.unwrap_err();
+    assert!(error.to_string().contains("was removed from the cluster"), "{error}");
+    cluster.run_command(&["cluster", "remove", &name, "--url", &urls]).await?;
+    for command in ["status", "verify", "transfer-leader"] {
+        let output = cluster.run_command(&["cluster", command, "--url", &urls]).await?;
+        assert!(!output.contains(&name), "{output}");
+    }
+    Ok(())
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, BackupError,
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -136,11 +136,12 @@ impl Follower<'_> {
         cluster: &RemoteCluster<'_>,
         api_key_revision: &mut Option<u64>,
     ) -> Result<bool> {
+        let last_tasks = LastTasks::from_generation(&self.writer.catalog)?;
         let page = cluster.read_archive_page(self.get_next_batch_uid(), *api_key_revision).await?;
         let (location, covered_until, has_more) =
             (page.location.clone(), page.covered_until, page.has_more);
         let has_batches = !page.batches.is_empty();
-        let result = self.store_page(cluster, page, api_key_revision).await;
+        let result = self.store_page(cluster, page, &last_tasks, api_key_revision).await;
         if let Some(location) = &location {
             cluster.close_backup(location).await;
         }
@@ -168,18 +169,12 @@ impl Follower<'_> {
         &mut self,
         cluster: &RemoteCluster<'_>,
         page: ArchivePage,
+        last_tasks: &LastTasks,
         api_key_revision: &mut Option<u64>,
     ) -> Result<u64> {
         let catalog = &self.writer.catalog;
         let pin_id = catalog.claim_directory(page.cluster_id, rand::random())?;
-        if let Some(((uid, digest), expected)) = self.archive.get_end().zip(page.previous_digest)
-            && digest != expected
-        {
-            let message = format!(
-                "the cluster's batch {uid} differs from the archived one: its history has forked"
-            );
-            return Err(BackupError::Unusable(message).into());
-        }
+        last_tasks.check_page(&page, self.archive.get_end())?;
         if let Some(keys) = &page.api_keys {
             catalog.write_api_keys(keys)?;
             *api_key_revision = Some(keys.revision);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_cluster::backup::{
-    BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation,
+    BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation, LastTasks,
 };
 use lockstep_runtime::system::SystemDisk;
 pub use remote::RemoteCluster;
@@ -94,11 +94,12 @@ impl BackupWriter {
         min_batch_count: u64,
         is_additional: bool,
     ) -> Result<()> {
+        let last_tasks = LastTasks::from_directory(&self.catalog)?;
         let manifest = cluster.open_backup().await?;
         let location = manifest.location.clone();
         let batch_count = manifest.checkpoint.as_ref().map_or(0, |c| c.position.batch_uid + 1);
         let result = match batch_count >= min_batch_count {
-            true => self.copy_generation(cluster, manifest, is_additional).await,
+            true => self.copy_generation(cluster, manifest, &last_tasks, is_additional).await,
             false => {
                 Err(anyhow!("the node has no checkpoint of batch {} yet", min_batch_count - 1))
             }
@@ -120,6 +121,7 @@ impl BackupWriter {
         &self,
         cluster: &RemoteCluster<'_>,
         manifest: BackupManifest,
+        last_tasks: &LastTasks,
         is_additional: bool,
     ) -> Result<()> {
         const PARTIAL_NAME: &str = "partial";
@@ -133,6 +135,7 @@ impl BackupWriter {
         let (generation, state) = Generation::new(manifest, &task_state)?;
         let generation = Generation { is_additional, ..generation };
         self.catalog.claim_directory(generation.cluster_id, rand::random())?;
+        last_tasks.check_state(&state, generation.manifest.is_stale)?;
         self.catalog.check_successor(&generation)?;
 
         let (manifest, directory) = (&generation.manifest, &self.catalog.directory);

@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lockstep_cluster::backup::{
-    ArchivePage, BackupDirectory, BackupLocation, BackupManifest, decode_record,
+    ArchivePage, BackupDirectory, BackupLocation, BackupManifest, CLIENT_VERSION_HEADER,
+    decode_record,
 };
+use lockstep_types::versions::ENGINE_VERSION;
 use lockstep_types::{BatchUid, IndexFile};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
@@ -64,7 +66,8 @@ impl<'a> RemoteCluster<'a> {
         api_key_revision: Option<u64>,
     ) -> Result<ArchivePage> {
         let query = [("batch", Some(first_batch_uid)), ("keyRevision", api_key_revision)];
-        let bytes = fetch_bytes(self.build_request(Method::GET, "archive").query(&query)).await?;
+        let request = self.build_request(Method::GET, "archive").query(&query);
+        let bytes = fetch_bytes(request.header(CLIENT_VERSION_HEADER, ENGINE_VERSION)).await?;
         Ok(decode_record(&bytes, "the node's archive page")?)
     }
 

@@ -1,0 +1,132 @@
+//! Keeps two histories of one cluster apart.
+//!
+//! A forked history keeps the cluster id and reuses the uids of the tasks and batches that it has
+//! lost. A task is therefore identified by its uid and its timestamp, and a batch by its digest.
+
+use std::collections::BTreeMap;
+
+use lockstep_tasks::TaskState;
+use lockstep_types::{BatchUid, Digest, TaskUid, TimestampMicros};
+
+use super::BackupError;
+use super::catalog::BackupCatalog;
+use super::format::{ArchivePage, ArchivedBatch, Generation, find_enqueued_at, get_enqueued_at};
+
+fn build_fork_error(cause: String) -> BackupError {
+    BackupError::Unusable(format!(
+        "{cause}: its history has forked; keep this directory, which holds the lost tasks, and \
+         continue in a new one"
+    ))
+}
+
+/// The last tasks of a directory. Read them before requesting the state that is compared with them.
+pub struct LastTasks(Vec<(TaskUid, Option<TimestampMicros>)>);
+
+impl LastTasks {
+    /// Reads the last task of the newest generation.
+    pub fn from_generation(catalog: &BackupCatalog) -> Result<Self, BackupError> {
+        let newest = catalog.find_newest_generation()?;
+        let task = newest.and_then(|newest| Some((newest.last_task_uid?, newest.last_enqueued_at)));
+        Ok(Self(Vec::from_iter(task)))
+    }
+
+    /// Also reads the last task of the archive. A damaged archive must not prevent a new generation.
+    pub fn from_directory(catalog: &BackupCatalog) -> Result<Self, BackupError> {
+        let Self(mut tasks) = Self::from_generation(catalog)?;
+        let batch = catalog.read_last_batch().ok().flatten();
+        let task = batch.and_then(|mut batch| batch.tasks.pop());
+        tasks.extend(task.map(|task| (task.replay.uid, get_enqueued_at(&task.replay))));
+        Ok(Self(tasks))
+    }
+
+    /// `next_task_uid` is `None` unless a leader has confirmed it.
+    fn check_tasks(
+        &self,
+        next_task_uid: Option<TaskUid>,
+        find_timestamp: impl Fn(TaskUid) -> Option<TimestampMicros>,
+    ) -> Result<(), BackupError> {
+        let lost_task = self.0.iter().find(|(uid, expected)| {
+            next_task_uid.is_some_and(|next_uid| next_uid <= *uid)
+                || is_mismatch(*expected, find_timestamp(*uid))
+        });
+        lost_task.map_or(Ok(()), |(uid, _)| {
+            Err(build_fork_error(format!("the cluster has lost the backup's task {uid}")))
+        })
+    }
+
+    /// Checks the task state of a new generation.
+    pub fn check_state(&self, state: &TaskState, is_stale: bool) -> Result<(), BackupError> {
+        let next_task_uid = (!is_stale).then(|| state.next_task_uid());
+        self.check_tasks(next_task_uid, |uid| find_enqueued_at(state, uid))
+    }
+
+    /// Checks the page that follows the archived batch `archive_end`.
+    pub fn check_page(
+        &self,
+        page: &ArchivePage,
+        archive_end: Option<(BatchUid, Digest)>,
+    ) -> Result<(), BackupError> {
+        if let Some((uid, digest)) = archive_end
+            && (is_mismatch(Some(digest), page.previous_digest)
+                || page.finished_batch_count.is_some_and(|count| count <= uid))
+        {
+            return Err(build_fork_error(format!("the cluster has lost the archived batch {uid}")));
+        }
+        self.check_tasks(page.next_task_uid, |uid| {
+            let mut tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
+            get_enqueued_at(&tasks.find(|task| task.replay.uid == uid)?.replay)
+        })
+    }
+}
+
+/// An unknown value contradicts nothing.
+fn is_mismatch<T: PartialEq>(expected: Option<T>, actual: Option<T>) -> bool {
+    expected.zip(actual).is_some_and(|(expected, actual)| expected != actual)
+}
+
+/// Checks that archived batches have the history of a generation, and of each other.
+#[derive(Clone)]
+pub(super) struct ArchiveValidator {
+    /// Of the generation's finished batches, from that of its checkpoint on.
+    digests: BTreeMap<BatchUid, Digest>,
+    /// The generation's last task and its timestamp.
+    last_task: Option<(TaskUid, TimestampMicros)>,
+    /// The batch and the task after the checkpoint and the accepted batches.
+    next_uids: (BatchUid, TaskUid),
+}
+
+impl ArchiveValidator {
+    pub fn new(generation: &Generation, state: &TaskState) -> Self {
+        let next_uids = generation.get_replay_start();
+        let base = generation.manifest.checkpoint.iter().map(|checkpoint| checkpoint.position);
+        let later =
+            (next_uids.0..).map_while(|uid| Some((uid, state.get_replay_batch(uid)?.digest?)));
+        let digests = base.map(|base| (base.batch_uid, base.digest)).chain(later).collect();
+        let last_task = generation.last_task_uid.zip(generation.last_enqueued_at);
+        Self { digests, last_task, next_uids }
+    }
+
+    /// Takes the batches in the order of the archive. Returns `false` for one of another history.
+    pub fn accept_batch(&mut self, batch: &ArchivedBatch) -> bool {
+        let (Some(first), Some(last)) = (batch.tasks.first(), batch.tasks.last()) else {
+            return true;
+        };
+        let (next_batch_uid, next_task_uid) = self.next_uids;
+        // Within one history, batch uids, task uids and timestamps increase together.
+        let has_ordered_uids = match batch.uid.checked_sub(next_batch_uid) {
+            None => last.replay.uid < next_task_uid,
+            Some(missing_count) => first.replay.uid >= next_task_uid + missing_count,
+        };
+        let has_ordered_timestamps = self.last_task.is_none_or(|(uid, enqueued_at)| {
+            let mut tasks = batch.tasks.iter().map(|task| &task.replay);
+            tasks.all(|task| {
+                get_enqueued_at(task)
+                    .is_none_or(|time| time.cmp(&enqueued_at) == task.uid.cmp(&uid))
+            })
+        });
+        self.next_uids = self.next_uids.max((batch.uid + 1, last.replay.uid + 1));
+        has_ordered_uids
+            && has_ordered_timestamps
+            && !is_mismatch(self.digests.get(&batch.uid), Some(&batch.digest))
+    }
+}

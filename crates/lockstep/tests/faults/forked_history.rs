@@ -1,0 +1,164 @@
+//! Index state and backups that hold tasks which `cluster trust-disk` on an old image has lost.
+
+use anyhow::{Result, ensure};
+use lockstep_verify::{Cluster, Method, wait_until};
+
+use crate::catalog::*;
+use crate::create_options;
+use crate::disaster_recovery::run_on_data_directory;
+use crate::lost_disks::wait_for_status_field;
+use crate::undo::*;
+use crate::undo_outcomes::{read_ids, take_backup, undo_tasks};
+
+/// Runs one task for each id. Returns the uid of the last.
+async fn add_parts(cluster: &Cluster, node: usize, ids: std::ops::Range<u64>) -> Result<u64> {
+    let (client, mut uid) = (cluster.get_client(node), 0);
+    for id in ids {
+        uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(id..id + 1)).await?;
+    }
+    Ok(uid)
+}
+
+/// An empty runtime directory is what a reboot leaves.
+fn clear_runtime_directory(cluster: &mut Cluster, node: usize) {
+    let path = cluster.get_scratch_directory().join(format!("run-{node}"));
+    cluster.add_arguments(node, &["--runtime-dir", &path.to_string_lossy()]);
+}
+
+#[tokio::test]
+async fn backup_commands_refuse_a_directory_of_the_lost_history() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (url, path) = (cluster.get_client(0).url, get_backup_path(&cluster));
+    let mut follower = spawn_follower(&cluster, &url)?;
+    wait_for_archive(&cluster).await?;
+    let common_uid = add_parts(&cluster, 0, 0..2).await?;
+    cluster.terminate_node(0).await?;
+    let image = cluster.create_image(0)?;
+    cluster.verify_convergence().await?;
+    add_parts(&cluster, 0, 10..15).await?;
+    wait_for_archive(&cluster).await?;
+    // The only voter trusts its disk without an operator.
+    cluster.roll_back_disk(0, &image)?;
+    clear_runtime_directory(&mut cluster, 0);
+    cluster.verify_convergence().await?;
+    wait_until("the follower fails", async || {
+        ensure!(follower.try_wait()?.is_some_and(|status| !status.success()));
+        Ok(())
+    })
+    .await?;
+
+    // The new history is first shorter than the archive, and then longer.
+    for ids in [20..21, 21..30] {
+        add_parts(&cluster, 0, ids).await?;
+        for result in [
+            take_backup(&cluster, 0).await,
+            undo_tasks(&cluster, 0, &[common_uid]).await,
+            cluster.run_command(&["backup", &path, "--follow", "--url", &url]).await.map(drop),
+        ] {
+            let error = result.unwrap_err().to_string();
+            assert!(error.contains("history has forked"), "{error}");
+        }
+    }
+    assert_eq!(read_ids(&cluster.get_client(0)).await?, Vec::from_iter((0..2).chain(20..30)));
+    Ok(())
+}
+
+/// Release 0.2.0 adds a generation of the new history to the directory of the lost one.
+#[tokio::test]
+async fn restore_applies_no_archive_of_another_history() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (url, path) = (cluster.get_client(0).url, get_backup_path(&cluster));
+    add_parts(&cluster, 0, 0..1).await?;
+    cluster.terminate_node(0).await?;
+    let image = cluster.create_image(0)?;
+    cluster.verify_convergence().await?;
+    let mut follower = spawn_follower(&cluster, &url)?;
+    wait_for_archive(&cluster).await?;
+    add_parts(&cluster, 0, 10..15).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    cluster.roll_back_disk(0, &image)?;
+    clear_runtime_directory(&mut cluster, 0);
+    cluster.verify_convergence().await?;
+    let last_uid = add_parts(&cluster, 0, 20..22).await?.to_string();
+    std::fs::rename(&path, format!("{path}-lost"))?;
+    take_backup(&cluster, 0).await?;
+    std::fs::rename(format!("{path}-lost/archive"), format!("{path}/archive"))?;
+
+    cluster.wipe_disk(0)?;
+    let restore = ["restore", &path, "--until-task", &last_uid];
+    let error = run_on_data_directory(&cluster, 0, &restore[..2]).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("add `--until-task {last_uid}`")), "{error}");
+    run_on_data_directory(&cluster, 0, &restore).await?;
+    cluster.verify_convergence().await?;
+    assert_eq!(read_ids(&cluster.get_client(0)).await?, [0, 20, 21]);
+    Ok(())
+}
+
+/// Without a leader, two voters learn the lost tasks from a read replica. If `is_truncated`, its log
+/// no longer has them, and only its checkpoint does.
+async fn trust_old_image_beside_read_replica(
+    is_truncated: bool,
+    new_task_count: u64,
+) -> Result<()> {
+    let mut options = create_options().with_node_count(3);
+    if is_truncated {
+        let arguments = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
+        options = options.with_arguments(&arguments);
+    }
+    let mut cluster = Cluster::start(options).await?;
+    let (lost, restored, lagging, replica) = (0, 1, 2, cluster.join_node(2, &["--non-voting"])?);
+    cluster.wait_until_fresh(&[replica]).await?;
+    let common_uid = add_parts(&cluster, lost, 0..2).await?;
+    cluster.verify_convergence().await?;
+    if is_truncated {
+        wait_for_status_number(&cluster, lagging, RETENTION_FLOOR, |uid| uid > common_uid).await?;
+    }
+    cluster.kill_node(restored);
+    let image = cluster.create_image(restored)?;
+    cluster.verify_convergence().await?;
+    cluster.kill_node(lagging);
+    let lost_uid = add_parts(&cluster, replica, 10..14).await?;
+    if is_truncated {
+        wait_for_status_number(&cluster, replica, RETENTION_FLOOR, |uid| uid > lost_uid).await?;
+    }
+    cluster.kill_node(lost);
+    cluster.roll_back_disk(restored, &image)?;
+    clear_runtime_directory(&mut cluster, restored);
+    [restored, lagging].into_iter().try_for_each(|node| cluster.start_node(node))?;
+    for node in [restored, lagging] {
+        let min_uid = if is_truncated { common_uid } else { lost_uid };
+        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= min_uid).await?;
+    }
+    // Time to copy a checkpoint, which the voters must not do.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+
+    let url = cluster.get_client(restored).url;
+    cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    let new_ids = 20..20 + new_task_count;
+    add_parts(&cluster, restored, new_ids.clone()).await?;
+    cluster.start_node(lost)?;
+    for node in [lost, replica] {
+        wait_for_status_field(&cluster, node, "/forkedHistory").await?;
+    }
+    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+    for client in cluster.list_clients() {
+        assert_eq!(read_ids(&client).await?, Vec::from_iter((0..2).chain(new_ids.clone())));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn copied_batches_do_not_replace_new_batches_with_their_uids() -> Result<()> {
+    trust_old_image_beside_read_replica(false, 6).await
+}
+
+#[tokio::test]
+async fn copied_batches_are_discarded_without_a_new_task() -> Result<()> {
+    trust_old_image_beside_read_replica(false, 0).await
+}
+
+#[tokio::test]
+async fn voters_keep_their_checkpoints_while_only_a_read_replica_is_ahead() -> Result<()> {
+    trust_old_image_beside_read_replica(true, 6).await
+}
