@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_payload::PayloadError;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{ReplayTask, TaskState};
-use lockstep_types::{BatchInput, BatchUid, EngineError, PayloadRef, TaskInput, TaskUid};
+use lockstep_types::{BatchInput, BatchUid, Digest, EngineError, PayloadRef, TaskInput, TaskUid};
 use parking_lot::Mutex;
 
 use super::Preparer;
@@ -19,8 +19,8 @@ use super::step::{Step, select_step};
 use crate::lease::LeaseHolder;
 use crate::read::PeerMonitor;
 use crate::replica::{
-    ApplierPhase, BatchReport, PendingBatch, ReplicaContext, ReplicaState, Restore, count_batches,
-    count_tasks,
+    ApplierPhase, BatchReport, CopiedBatch, PendingBatch, ReplicaContext, ReplicaState, Restore,
+    count_batches, count_tasks,
 };
 use crate::snapshot::{Backlog, SnapshotClient, TransferError};
 
@@ -134,7 +134,7 @@ impl Applier {
                 }
                 Step::Transfer => self.transfer_snapshot().await,
                 Step::Apply { batch, session_nonce } => {
-                    self.apply_within_attempt_limit(batch, session_nonce, &attempts).await
+                    self.apply_within_attempt_limit(batch, None, session_nonce, &attempts).await
                 }
                 Step::CopyFrom(address) => self.copy_batch(&address, &attempts).await,
             };
@@ -177,14 +177,19 @@ impl Applier {
         let batch_uid = count_batches(self.state.get_progress().staged_position);
         match fetch_batch(&self.context, address, batch_uid).await {
             Some(BatchCopy::Batch(batch)) => {
-                self.apply_within_attempt_limit(batch, session_nonce, attempts).await
+                let copy_hash = Some(batch.compute_input_hash());
+                return self
+                    .apply_within_attempt_limit(batch, copy_hash, session_nonce, attempts)
+                    .await;
             }
-            Some(BatchCopy::Truncated) => self.transfer_snapshot().await,
-            None => {
-                tokio::time::sleep(self.context.config.lease_renewal_interval).await;
-                Ok(())
-            }
+            Some(BatchCopy::Truncated) => match self.snapshots.transfer_without_leader().await {
+                Err(TransferError::NoSource(_)) => {}
+                result => return Ok(result?),
+            },
+            None => {}
         }
+        tokio::time::sleep(self.context.config.lease_renewal_interval).await;
+        Ok(())
     }
 
     fn clear_error(&self) {
@@ -207,9 +212,11 @@ impl Applier {
         Ok(self.snapshots.transfer_snapshot().await?)
     }
 
+    /// `copy_hash` is the input hash of a `plan` from a peer's log.
     async fn apply_within_attempt_limit(
         &self,
         plan: PlannedBatch,
+        copy_hash: Option<Digest>,
         session_nonce: u64,
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
@@ -238,7 +245,7 @@ impl Applier {
                 "retrying an interrupted batch"
             );
         }
-        self.apply_batch(plan, session_nonce, attempts.clone()).await
+        self.apply_batch(plan, copy_hash, session_nonce, attempts.clone()).await
     }
 
     /// The delay runs from the first call with these arguments in this process.
@@ -253,6 +260,7 @@ impl Applier {
     async fn apply_batch(
         &self,
         plan: PlannedBatch,
+        copy_hash: Option<Digest>,
         session_nonce: u64,
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
@@ -290,7 +298,12 @@ impl Applier {
         self.state.update_progress(|progress| {
             let is_same_session = progress.session_nonce == session_nonce;
             if is_same_session {
-                progress.staged_position = Some(report.result.position);
+                let position = report.result.position;
+                if let Some(input_hash) = copy_hash {
+                    let copy = CopiedBatch { position, input_hash };
+                    self.state.update_copied_batches(progress, |batches| batches.push_back(copy));
+                }
+                progress.staged_position = Some(position);
                 progress.unverified_reports.push_back(report);
             }
             is_same_session

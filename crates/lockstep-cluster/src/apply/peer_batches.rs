@@ -1,11 +1,13 @@
 //! Batches from a peer's log, with which replicas become level while there is no leader.
 //!
-//! A started batch is committed, so any member's copy is the one that this node's log will hold. The
-//! Raft log is not touched. The results wait, like any others, until the local log confirms them.
+//! A started batch is committed, so any member's copy is the one that this node's log will hold, unless
+//! the history forks. A result therefore reaches neither the leader nor a fresh search until the local
+//! log has a batch with the same input. The Raft log is not touched.
 
 use lockstep_runtime::{Lane, Request};
 use lockstep_tasks::{ReplayTask, TaskState};
-use lockstep_types::BatchUid;
+use lockstep_types::encoding::encode_tagged;
+use lockstep_types::{BatchUid, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::{PendingBatch, ReplicaContext, get_retention_floor, get_revision};
@@ -16,6 +18,18 @@ pub(super) struct PlannedBatch {
     pub engine_version: u32,
     pub is_finished: bool,
     pub tasks: Vec<ReplayTask>,
+}
+
+impl PlannedBatch {
+    /// Hashes all that the engine receives.
+    pub fn compute_input_hash(&self) -> Digest {
+        let tasks = Vec::from_iter(self.tasks.iter().map(|task| {
+            let payload_hash =
+                task.operation.as_ref().and(task.payload).map(|payload| payload.hash);
+            (task.uid, task.get_effective_time(), &task.operation, payload_hash)
+        }));
+        Digest(blake3::hash(&encode_tagged(&(self.engine_version, tasks))).into())
+    }
 }
 
 pub(super) fn plan_batch(state: &TaskState, uid: BatchUid) -> Option<PlannedBatch> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lockstep_tasks::TaskState;
 use lockstep_types::BatchUid;
 
+use super::peer_batches::plan_batch;
 use crate::replica::{
     DigestCheck, Progress, ReplicaContext, ReplicaState, Restore, verify_position,
 };
@@ -13,6 +14,7 @@ use crate::replica::{
 enum Invalidation {
     DivergentCheckpoint,
     DivergentBatch(BatchUid),
+    ForkedCopy,
     TaskFailedByOperator,
 }
 
@@ -44,6 +46,16 @@ fn verify_progress(
         }
         progress.unverified_reports.pop_front();
     }
+    while let Some(copy) = progress.copied_batches.front() {
+        // The loop above has compared the digest of a finished batch.
+        if copy.position.batch_uid >= state.next_unfinished_batch_uid() {
+            let Some(logged) = plan_batch(state, copy.position.batch_uid) else { break };
+            if logged.compute_input_hash() != copy.input_hash {
+                return Err(Invalidation::ForkedCopy);
+            }
+        }
+        replica.update_copied_batches(progress, |batches| _ = batches.pop_front());
+    }
     Ok(())
 }
 
@@ -66,6 +78,10 @@ impl DigestVerifier {
                 Ok(()) => {}
                 Err(Invalidation::TaskFailedByOperator) => {
                     tracing::warn!("an operator failed a published task; restoring");
+                    self.state.end_session(Restore::FromLocalCheckpoint);
+                }
+                Err(Invalidation::ForkedCopy) => {
+                    tracing::error!("a peer's batch differs from the log; restoring");
                     self.state.end_session(Restore::FromLocalCheckpoint);
                 }
                 Err(Invalidation::DivergentCheckpoint) => {
@@ -91,9 +107,16 @@ impl DigestVerifier {
         let mut result = Ok(());
         self.context.consensus.read_state(|state| {
             self.state.update_progress(|progress| {
-                let before = (progress.unverified_base, progress.unverified_reports.len());
+                let summarize_progress = |progress: &Progress| {
+                    (
+                        progress.unverified_base,
+                        progress.unverified_reports.len(),
+                        progress.copied_batches.len(),
+                    )
+                };
+                let before = summarize_progress(progress);
                 result = verify_progress(&self.state, progress, state);
-                before != (progress.unverified_base, progress.unverified_reports.len())
+                before != summarize_progress(progress)
             })
         });
         result

@@ -6,7 +6,7 @@
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
 //! | `api-keys` | The newest API keys that any backup has seen |
-//! | `owner` | The cluster of all these, the id of the archive's pin, and a task that they reach |
+//! | `owner` | The cluster of all these, the id of the archive's pin, a task that they reach, and the last members |
 //!
 //! A record is written only after its files, and removed before them, so an interruption at any
 //! point leaves every remaining record whole.
@@ -19,7 +19,7 @@ use lockstep_types::{BatchUid, Digest, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::directory::{BackupDirectory, FILES_NAME};
-use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation};
+use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation, MemberList};
 use super::{BackupError, migration};
 
 const GENERATIONS_NAME: &str = "generations";
@@ -37,6 +37,9 @@ struct Owner {
     /// The newest generation or archive file holds this task, which reveals the loss of that record.
     #[serde(default)]
     recorded_task_uid: Option<TaskUid>,
+    /// The newest that the archive has seen.
+    #[serde(default)]
+    membership: Option<MemberList>,
 }
 
 fn format_record_name(directory: &str, number: u64) -> String {
@@ -93,7 +96,8 @@ impl BackupCatalog {
             )));
         }
         let Some(owner) = stored else {
-            let owner = Owner { cluster_id, pin_id: new_pin_id, recorded_task_uid: None };
+            let owner =
+                Owner { cluster_id, pin_id: new_pin_id, recorded_task_uid: None, membership: None };
             self.directory.write_record(OWNER_NAME, &owner)?;
             return Ok(new_pin_id);
         };
@@ -113,6 +117,18 @@ impl BackupCatalog {
             self.directory.write_record(OWNER_NAME, &Owner { recorded_task_uid: uid, ..owner })?;
         }
         Ok(())
+    }
+
+    pub(super) fn read_membership(&self) -> Result<Option<MemberList>, BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        Ok(owner.and_then(|owner| owner.membership))
+    }
+
+    /// Has no effect before [`Self::claim_directory`].
+    pub fn write_membership(&self, membership: &MemberList) -> Result<(), BackupError> {
+        let Some(owner) = self.directory.read_record(OWNER_NAME)? else { return Ok(()) };
+        let owner = Owner { membership: Some(membership.clone()), ..owner };
+        self.directory.write_record(OWNER_NAME, &owner).map(drop)
     }
 
     /// Returns the names of the generations, oldest first.

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{BackupDirectory, BackupError};
-use crate::consensus::decode_task_state;
+use crate::consensus::{Member, decode_task_state};
 
 /// Names files that a node holds open. Any node forwards requests for them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +175,13 @@ impl ArchivedBatch {
     }
 }
 
+/// The members when the log was applied up to `log_position`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberList {
+    pub log_position: LogPosition,
+    pub members: Vec<Member>,
+}
+
 /// The request header with the `ENGINE_VERSION` of an archive's client. Release 0.2.0 sends none.
 pub const CLIENT_VERSION_HEADER: &str = "lockstep-client-version";
 
@@ -191,6 +198,8 @@ pub struct ArchivePage {
     pub finished_batch_count: Option<u64>,
     #[serde(default)]
     pub next_task_uid: Option<TaskUid>,
+    #[serde(default)]
+    pub membership: Option<MemberList>,
     /// Holds the large payloads open.
     pub location: Option<BackupLocation>,
     /// Present if they are newer than the client's.

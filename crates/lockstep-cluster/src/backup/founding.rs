@@ -18,7 +18,7 @@ use super::catalog::BackupCatalog;
 use super::format::{ApiKeys, Generation, to_file};
 use super::founding_check::check_old_founders;
 use super::timeline::Timeline;
-use crate::consensus::{decode_members, found_cluster, load_task_state};
+use crate::consensus::{Member, decode_members, found_cluster, load_task_state};
 use crate::replica::{DigestCheck, verify_position};
 use crate::{ClusterConfig, StartError};
 
@@ -98,13 +98,24 @@ impl RestorePlan {
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
     pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<(), BackupError> {
-        let manifest = &self.timeline.generation.manifest;
-        let bytes = self.catalog.directory.read_file(manifest.task_state)?;
-        let members =
-            decode_members((*bytes).as_ref(), manifest.task_store_version).map_err(|error| {
-                BackupError::Unusable(format!("cannot decode the members: {error}"))
-            })?;
+        // With `--until-task`, the newest generation is not needed, and may be damaged.
+        let newest = self.catalog.find_newest_generation().ok().flatten();
+        let members = match newest.and_then(|newest| self.read_members(&newest).ok()) {
+            Some(members) => members,
+            None => self.read_members(&self.timeline.generation)?,
+        };
         check_old_founders(config, &members)
+    }
+
+    /// Returns the members of `generation`, or those that the archive has seen since.
+    fn read_members(&self, generation: &Generation) -> Result<Vec<Member>, BackupError> {
+        let archived = self.catalog.read_membership()?;
+        if let Some(list) = archived.filter(|list| list.log_position >= generation.log_position) {
+            return Ok(list.members);
+        }
+        let bytes = self.catalog.directory.read_file(generation.manifest.task_state)?;
+        decode_members((*bytes).as_ref(), generation.manifest.task_store_version)
+            .map_err(|error| BackupError::Unusable(format!("cannot decode the members: {error}")))
     }
 
     /// The size of the generation's files.

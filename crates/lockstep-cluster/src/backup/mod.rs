@@ -32,7 +32,7 @@ pub use directory::{BackupDirectory, BackupFileWriter};
 pub use fork_check::LastTasks;
 pub use format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
-    CLIENT_VERSION_HEADER, Generation, decode_record, encode_record,
+    CLIENT_VERSION_HEADER, Generation, MemberList, decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, RestorePlan, StoppedNode};
 pub use index_replay::{ReplayProgress, ReplayRequest};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::format::{
-    ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
+    ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest, MemberList,
     compute_hash, to_file,
 };
 use super::index_replay::{ReplayProgress, ReplayRequest, replay_index_tasks};
@@ -177,6 +177,10 @@ impl BackupSource {
             page
         });
         page.cluster_id = self.node.endpoint.get_cluster_id();
+        page.membership = Some(MemberList {
+            log_position: self.node.consensus.get_applied(),
+            members: self.node.consensus.get_view().members.values().cloned().collect(),
+        });
         let mut contents = Vec::new();
         for task in page.batches.iter_mut().flat_map(|batch| &mut batch.tasks) {
             let Some(payload) = task.replay.payload else { continue };

@@ -29,6 +29,8 @@ struct Renewal {
     session_nonce: u64,
     requested_at: Duration,
     reply: LeaseReply,
+    /// Set if the leader lacks batches that the session had before the request.
+    restore_after_fork: Option<Restore>,
 }
 
 /// The leader's last reply.
@@ -240,14 +242,14 @@ impl LeaseHolder {
     }
 
     fn build_report(&self, progress: &Progress) -> Report {
-        let mut outcome_count = 0;
+        let (mut outcome_count, applied_batch_count) = (0, progress.count_reportable_batches());
         let batches = progress.unverified_reports.iter().take_while(|report| {
             let has_room = outcome_count < MAX_OUTCOMES_PER_MESSAGE;
             outcome_count += report.result.outcomes.len();
-            has_room && report.result.position.batch_uid < count_batches(progress.position)
+            has_room && report.result.position.batch_uid < applied_batch_count
         });
         Report {
-            applied_batch_count: count_batches(progress.position),
+            applied_batch_count,
             held_batch_count: self.lease_state.load().get_held_batch_count(progress.session_nonce),
             batches: batches.cloned().collect(),
             session: self.get_session_id(progress.session_nonce),
@@ -332,8 +334,11 @@ impl LeaseHolder {
         let retention = self.retention.build_report();
         let catch_up_stage = self.snapshots.get_catch_up_stage();
         self.context.payloads.set_catching_up(self.snapshots.is_catching_up());
+        let (base, last_copy);
         let request = {
             let progress = self.state.get_progress();
+            base = progress.unverified_base;
+            last_copy = progress.copied_batches.back().map(|batch| batch.position);
             let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;
             LeaseRequest {
                 report: self.build_report(&progress),
@@ -348,10 +353,19 @@ impl LeaseHolder {
         if reply.grant.is_some() && !self.context.wait_for_log(reply.committed_log_index).await {
             reply.grant = None;
         }
-        Some(Renewal { session_nonce: request.report.session.nonce, requested_at, reply })
+        // A checkpoint's batch was finished, and a copied one committed, before the request.
+        let restore_after_fork = if count_batches(base) > reply.finished_batch_count {
+            Some(Restore::FromSnapshot)
+        } else {
+            (count_tasks(last_copy) > reply.committed_task_count)
+                .then_some(Restore::FromLocalCheckpoint)
+        };
+        let session_nonce = request.report.session.nonce;
+        Some(Renewal { session_nonce, requested_at, reply, restore_after_fork })
     }
 
-    fn install_renewal(&self, Renewal { session_nonce, requested_at, reply }: Renewal) {
+    fn install_renewal(&self, renewal: Renewal) {
+        let Renewal { session_nonce, requested_at, reply, restore_after_fork } = renewal;
         self.context.engine.set_large_merges_deferred(reply.are_large_merges_deferred);
         self.retention.set_large_writes_throttled(reply.are_large_writes_throttled);
 
@@ -384,6 +398,10 @@ impl LeaseHolder {
         });
         if self.is_fresh() {
             self.snapshots.finish_catch_up();
+        }
+        if let Some(restore) = restore_after_fork.filter(|_| is_same_session) {
+            tracing::error!("the index holds batches that the leader lacks; restoring");
+            self.state.end_session(restore);
         }
         if is_same_session && reply.must_recompute {
             tracing::error!("batch results are tied; recomputing from the last checkpoint");

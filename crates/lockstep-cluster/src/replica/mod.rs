@@ -13,5 +13,5 @@ mod status;
 pub use crate::replica_config::ReplicaConfig;
 pub(crate) use context::{ReplicaContext, join_member_names};
 pub(crate) use position::*;
-pub(crate) use state::{Progress, ReplicaState, Restore};
+pub(crate) use state::{CopiedBatch, Progress, ReplicaState, Restore};
 pub use status::*;

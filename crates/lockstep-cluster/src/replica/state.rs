@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use lockstep_runtime::Priority;
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, BatchUid, EngineError, TaskUid};
+use lockstep_types::{AppliedPosition, BatchUid, Digest, EngineError, TaskUid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -27,6 +27,12 @@ pub(crate) enum Restore {
     FromSnapshot,
 }
 
+/// An applied batch from a peer's log. After a fork, the local log gives its uid to other tasks.
+pub(crate) struct CopiedBatch {
+    pub position: AppliedPosition,
+    pub input_hash: Digest,
+}
+
 /// State that other tasks wait on.
 pub(crate) struct Progress {
     /// Changes whenever the published version may go backward.
@@ -43,6 +49,8 @@ pub(crate) struct Progress {
     pub unverified_base: Option<AppliedPosition>,
     /// Results of the applied batches that are not finished in the local log.
     pub unverified_reports: VecDeque<BatchReport>,
+    /// The copied batches that the local log has not confirmed yet, oldest first.
+    pub copied_batches: VecDeque<CopiedBatch>,
     /// Whether index files are unreadable. The node serves on while it copies them from a peer.
     pub needs_replacement: bool,
     pub is_shutting_down: bool,
@@ -59,6 +67,7 @@ impl Progress {
             checkpoint: None,
             unverified_base: None,
             unverified_reports: VecDeque::new(),
+            copied_batches: VecDeque::new(),
             needs_replacement: false,
             is_shutting_down: false,
         }
@@ -67,6 +76,17 @@ impl Progress {
     /// Whether the published version descends from a state that the log confirms.
     pub fn has_verified_base(&self) -> bool {
         self.pending_restore.is_none() && self.unverified_base.is_none()
+    }
+
+    pub fn get_first_copied_uid(&self) -> Option<BatchUid> {
+        self.copied_batches.front().map(|batch| batch.position.batch_uid)
+    }
+
+    /// Counts the published batches that are known to be those of the local log. The leader is told
+    /// of no others, because it would take their results for those of its own batches.
+    pub fn count_reportable_batches(&self) -> u64 {
+        let published_count = count_batches(self.position.filter(|_| self.has_verified_base()));
+        published_count.min(self.get_first_copied_uid().unwrap_or(u64::MAX))
     }
 
     /// Whether an operator has failed a task after this replica applied it. No batch may be applied
@@ -98,6 +118,8 @@ pub(crate) struct ServingState {
     pub confirmed_batch_count: u64,
     /// A version with fewer batches is never fresh, because the session's lease may cover these.
     pub min_fresh_batch_count: u64,
+    /// A version with this batch is not fresh. See [`Progress::copied_batches`].
+    pub first_copied_uid: Option<BatchUid>,
     /// The uids that disaster recoveries skipped or lost. A copy from the task state, whose lock a
     /// search must not wait for.
     pub skipped_task_uids: Vec<Range<TaskUid>>,
@@ -107,6 +129,7 @@ impl ServingState {
     /// Whether a usable lease makes the version at `position` fresh.
     pub fn can_be_fresh(&self, position: Option<AppliedPosition>) -> bool {
         (self.min_fresh_batch_count..=self.confirmed_batch_count).contains(&count_batches(position))
+            && self.first_copied_uid.is_none_or(|uid| count_batches(position) <= uid)
     }
 }
 
@@ -185,6 +208,16 @@ impl ReplicaState {
         });
     }
 
+    /// Call it inside `update_progress`.
+    pub fn update_copied_batches(
+        &self,
+        progress: &mut Progress,
+        update: impl FnOnce(&mut VecDeque<CopiedBatch>),
+    ) {
+        update(&mut progress.copied_batches);
+        self.update_serving_state(|state| state.first_copied_uid = progress.get_first_copied_uid());
+    }
+
     /// Publishes the staged batches up to `position`, whose digest is confirmed. Call it inside
     /// `update_progress`. Returns whether anything changed.
     pub fn confirm_batches(&self, progress: &mut Progress, position: AppliedPosition) -> bool {
@@ -248,6 +281,7 @@ impl ReplicaState {
             progress.session_nonce = self.context.runtime.random.generate_u64();
             progress.unverified_reports.clear();
             progress.matched_position = None;
+            progress.copied_batches.clear();
             update(progress);
             progress.staged_position = progress.position;
             self.update_serving_state(|state| {
@@ -257,6 +291,7 @@ impl ReplicaState {
                 // A checkpoint gets no lease until the log has confirmed it.
                 state.confirmed_batch_count = count_batches(progress.position);
                 state.min_fresh_batch_count = 0;
+                state.first_copied_uid = None;
             });
         });
     }

@@ -109,12 +109,30 @@ impl SnapshotClient {
     /// Runs one round: installs a checkpoint that is at or above the retention floor and newer than the
     /// last applied batch. After an error, the next call resumes.
     pub async fn transfer_snapshot(&self) -> Result<(), TransferError> {
+        self.transfer_from_members(|_| true).await
+    }
+
+    /// Like `transfer_snapshot`, but a voter ignores read replicas. If the next leader lacks their
+    /// batches, only the voters' own checkpoints can continue its log.
+    pub async fn transfer_without_leader(&self) -> Result<(), TransferError> {
+        let view = self.context.consensus.get_view();
+        let is_voter = |member: &Member| {
+            view.find_member_ids(&member.name).into_iter().any(|id| view.is_voter(id))
+        };
+        self.transfer_from_members(|member| !view.is_voter(view.node_id) || is_voter(member)).await
+    }
+
+    async fn transfer_from_members(
+        &self,
+        is_eligible: impl Fn(&Member) -> bool,
+    ) -> Result<(), TransferError> {
         let retention_floor = self.context.consensus.read_state(get_retention_floor);
         let applied_batch_count = count_batches(self.state.get_progress().staged_position);
         let min_batch_count = retention_floor.max(applied_batch_count + 1);
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
-        let offers = self.open_sources(&open_request).await;
+        let mut offers = self.open_sources(&open_request).await;
+        offers.retain(|(source, _)| is_eligible(&source.member));
         let target = self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
         let sources: Vec<Source> = offers.into_iter().map(|(source, _)| source).collect();
 

@@ -238,3 +238,24 @@ async fn archive_refuses_an_old_client_only_from_a_batch_that_it_would_truncate(
     request.send().await?.error_for_status()?;
     Ok(())
 }
+
+#[tokio::test]
+async fn restore_knows_a_member_that_joined_after_the_generation() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let mut follower = spawn_follower(&cluster, &cluster.get_client(0).url)?;
+    wait_for_archive(&cluster).await?;
+    let joined = cluster.join_node(0, &[])?;
+    cluster.wait_until_all_vote().await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    (0..4).try_for_each(|node| cluster.wipe_disk(node))?;
+
+    // The command has no `--join`, and its `--peers` lists no founder.
+    let (name, directory) = (cluster.get_name(joined), cluster.get_data_directory(joined));
+    let peers = format!("--peers={name}={}", cluster.get_peer_address(joined));
+    let (path, directory) = (get_backup_path(&cluster), directory.to_string_lossy());
+    let restore = ["restore", &path, "--name", &name, &peers, "--data-dir", &directory];
+    let error = cluster.run_command(&restore).await.unwrap_err();
+    assert!(error.to_string().contains("would form a second, empty cluster"), "{error}");
+    Ok(())
+}

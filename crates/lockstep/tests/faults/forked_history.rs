@@ -95,20 +95,34 @@ async fn restore_applies_no_archive_of_another_history() -> Result<()> {
     Ok(())
 }
 
-/// Without a leader, two voters learn the lost tasks from a read replica. If `is_truncated`, its log
-/// no longer has them, and only its checkpoint does.
-async fn trust_old_image_beside_read_replica(
-    is_truncated: bool,
-    new_task_count: u64,
-) -> Result<()> {
+/// The member that offers the lost tasks while there is no leader.
+#[derive(PartialEq)]
+enum Source {
+    ReadReplica,
+    Voter,
+}
+
+/// In which form the source has them.
+#[derive(PartialEq)]
+enum Content {
+    Batches,
+    Checkpoint,
+}
+
+async fn trust_old_image(source: Source, content: Content, new_task_count: u64) -> Result<()> {
     let mut options = create_options().with_node_count(3);
+    let is_truncated = content == Content::Checkpoint;
     if is_truncated {
         let arguments = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
         options = options.with_arguments(&arguments);
     }
     let mut cluster = Cluster::start(options).await?;
-    let (lost, restored, lagging, replica) = (0, 1, 2, cluster.join_node(2, &["--non-voting"])?);
-    cluster.wait_until_fresh(&[replica]).await?;
+    let (lost, restored, lagging) = (0, 1, 2);
+    let source_node = match source {
+        Source::ReadReplica => cluster.join_node(lagging, &["--non-voting"])?,
+        Source::Voter => lost,
+    };
+    cluster.wait_until_fresh(&[source_node]).await?;
     let common_uid = add_parts(&cluster, lost, 0..2).await?;
     cluster.verify_convergence().await?;
     if is_truncated {
@@ -118,27 +132,36 @@ async fn trust_old_image_beside_read_replica(
     let image = cluster.create_image(restored)?;
     cluster.verify_convergence().await?;
     cluster.kill_node(lagging);
-    let lost_uid = add_parts(&cluster, replica, 10..14).await?;
+    let lost_uid = add_parts(&cluster, source_node, 10..14).await?;
     if is_truncated {
-        wait_for_status_number(&cluster, replica, RETENTION_FLOOR, |uid| uid > lost_uid).await?;
+        wait_for_status_number(&cluster, source_node, RETENTION_FLOOR, |uid| uid > lost_uid)
+            .await?;
     }
-    cluster.kill_node(lost);
+    cluster.terminate_node(lost).await?;
     cluster.roll_back_disk(restored, &image)?;
     clear_runtime_directory(&mut cluster, restored);
-    [restored, lagging].into_iter().try_for_each(|node| cluster.start_node(node))?;
-    for node in [restored, lagging] {
-        let min_uid = if is_truncated { common_uid } else { lost_uid };
+    let voters = [restored, if source == Source::Voter { lost } else { lagging }];
+    voters.into_iter().try_for_each(|node| cluster.start_node(node))?;
+    let is_copied = source == Source::Voter || !is_truncated;
+    for node in voters {
+        let min_uid = if is_copied { lost_uid } else { common_uid };
         wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= min_uid).await?;
     }
-    // Time to copy a checkpoint, which the voters must not do.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    if !is_copied {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    }
+    if source == Source::Voter {
+        cluster.kill_node(lost);
+        cluster.start_node(lagging)?;
+        wait_for_status_field(&cluster, lagging, "/quorum").await?;
+    }
 
     let url = cluster.get_client(restored).url;
     cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
     let new_ids = 20..20 + new_task_count;
     add_parts(&cluster, restored, new_ids.clone()).await?;
     cluster.start_node(lost)?;
-    for node in [lost, replica] {
+    for node in [lost, source_node] {
         wait_for_status_field(&cluster, node, "/forkedHistory").await?;
     }
     cluster.wait_until_fresh(&cluster.list_nodes()).await?;
@@ -150,15 +173,25 @@ async fn trust_old_image_beside_read_replica(
 
 #[tokio::test]
 async fn copied_batches_do_not_replace_new_batches_with_their_uids() -> Result<()> {
-    trust_old_image_beside_read_replica(false, 6).await
+    trust_old_image(Source::ReadReplica, Content::Batches, 6).await
 }
 
 #[tokio::test]
 async fn copied_batches_are_discarded_without_a_new_task() -> Result<()> {
-    trust_old_image_beside_read_replica(false, 0).await
+    trust_old_image(Source::ReadReplica, Content::Batches, 0).await
 }
 
 #[tokio::test]
 async fn voters_keep_their_checkpoints_while_only_a_read_replica_is_ahead() -> Result<()> {
-    trust_old_image_beside_read_replica(true, 6).await
+    trust_old_image(Source::ReadReplica, Content::Checkpoint, 6).await
+}
+
+#[tokio::test]
+async fn batches_copied_from_a_lost_voter_are_discarded() -> Result<()> {
+    trust_old_image(Source::Voter, Content::Batches, 0).await
+}
+
+#[tokio::test]
+async fn checkpoint_copied_from_a_lost_voter_is_replaced() -> Result<()> {
+    trust_old_image(Source::Voter, Content::Checkpoint, 6).await
 }

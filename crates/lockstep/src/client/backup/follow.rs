@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks,
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks, MemberList,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -37,6 +37,7 @@ pub(super) async fn follow_cluster(
         writer,
         archive,
         pin_id: None,
+        membership: None,
         renewed_at: Instant::now(),
         range_start,
         initial_range_start,
@@ -101,6 +102,8 @@ struct Follower<'a> {
     writer: &'a BackupWriter,
     archive: ArchiveWriter,
     pin_id: Option<u64>,
+    /// The last that this run has written.
+    membership: Option<MemberList>,
     renewed_at: Instant,
     range_start: watch::Sender<Option<BatchUid>>,
     /// The lower bound of `range_start`, from the archive that earlier runs have written.
@@ -175,6 +178,12 @@ impl Follower<'_> {
         let catalog = &self.writer.catalog;
         let pin_id = catalog.claim_directory(page.cluster_id, rand::random())?;
         last_tasks.check_page(&page, self.archive.get_end())?;
+        if let Some(membership) = page.membership
+            && self.membership.as_ref().is_none_or(|stored| stored.members != membership.members)
+        {
+            catalog.write_membership(&membership)?;
+            self.membership = Some(membership);
+        }
         if let Some(keys) = &page.api_keys {
             catalog.write_api_keys(keys)?;
             *api_key_revision = Some(keys.revision);
