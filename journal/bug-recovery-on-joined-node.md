@@ -20,7 +20,7 @@ cluster within 50 ms, and also during a partition.
 **Tests.** `recovery_on_a_joined_node_is_refused_until_the_others_use_join` and
 `only_a_node_that_the_founders_do_not_list_is_refused`.
 
-**Cost.** One more step on a joined node. `restore` knows the flags as of its generation, not later ones.
+**Cost.** One more step on a joined node.
 
 **Second fix.** An independent model tester of the fix removed `--join` from the added node's command. Its
 `--peers` list was then new, so the check was skipped. It now also applies to a node with an old member's
@@ -31,3 +31,7 @@ expected the bug.
 it. On real processes the founders then acknowledged uids 0 to 2 beside the recovered node's 1000001. The check now
 applies whenever `--peers` has the name of any old member. A separate copy under a joined node's name cannot be told
 from that, so it needs another name, which the error says. The same test expected the bug in this case too.
+
+**Fourth fix.** An independent model tester restored on a node that had joined after the newest generation, and got
+two clusters. `--follow` now records each change of the members in the file `owner`, and `restore` uses the newest
+list, also with `--until-task`. Test: `restore_knows_a_member_that_joined_after_the_generation`.
