@@ -45,13 +45,17 @@ impl LastTasks {
         next_task_uid: Option<TaskUid>,
         find_timestamp: impl Fn(TaskUid) -> Option<TimestampMicros>,
     ) -> Result<(), BackupError> {
-        let lost_task = self.0.iter().find(|(uid, expected)| {
-            next_task_uid.is_some_and(|next_uid| next_uid <= *uid)
-                || is_mismatch(*expected, find_timestamp(*uid))
-        });
-        lost_task.map_or(Ok(()), |(uid, _)| {
-            Err(build_fork_error(format!("the cluster has lost the backup's task {uid}")))
-        })
+        for &(uid, expected) in &self.0 {
+            if next_task_uid.is_some_and(|next_uid| next_uid <= uid) {
+                return Err(build_fork_error(format!(
+                    "the cluster's state is older than the directory's newest backup (task {uid})"
+                )));
+            }
+            if is_mismatch(expected, find_timestamp(uid)) {
+                return Err(build_fork_error(format!("the cluster has reused task uid {uid}")));
+            }
+        }
+        Ok(())
     }
 
     /// Checks the task state of a new generation.
