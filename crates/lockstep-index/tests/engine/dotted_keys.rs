@@ -462,9 +462,7 @@ fn a_repeated_array_keeps_a_dotted_key_that_followed_its_replacement() {
     assert_eq!(read_last_document(&create_upgraded_engine(&[], &writes)), Some(expected));
 }
 
-/// A known issue. The log takes the two values of `p.a` for one.
 #[test]
-#[should_panic(expected = "the dotted key remains")]
 fn a_late_key_is_removed_below_a_path_that_a_replacement_stored_twice() {
     let writes = [
         (1, r#"POST"p":{"a":1},"p.a":1"#),

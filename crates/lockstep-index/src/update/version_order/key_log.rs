@@ -135,7 +135,8 @@ pub(super) fn log_change<'a>(
         keeps_dotted_keys,
         is_derived: false,
     };
-    let is_derivable = write.removed_keys.is_empty()
+    let is_derivable = old_kind != ValueKind::Object
+        && write.removed_keys.is_empty()
         && stored.is_none_or(|(stored_key, stored)| {
             stored_key == key && covers_value(&write, stored.get_written_value())
         });

@@ -88,9 +88,24 @@ fn compute_expectation(reference: &TestEngine, writes: &[&Write]) -> Option<Opti
 
 /// Delivers `write_count` writes with `version_count` versions in a random order, and some twice.
 fn run_seeds(write_count: usize, version_count: usize, filter_probability: f64) -> f64 {
+    check_seeds(
+        (0..read_seed_count()).chain(REGRESSION_SEEDS),
+        write_count,
+        version_count,
+        filter_probability,
+    )
+}
+
+/// Returns the fraction of the tasks that were refused.
+fn check_seeds(
+    seeds: impl IntoIterator<Item = u64>,
+    write_count: usize,
+    version_count: usize,
+    filter_probability: f64,
+) -> f64 {
     let (engine, reference) = (TestEngine::new(), TestEngine::new());
     let (mut task_count, mut refused_count) = (0, 0);
-    for seed in (0..read_seed_count()).chain(REGRESSION_SEEDS) {
+    for seed in seeds {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut writes = Vec::from_iter((0..write_count).map(|index| {
             let write = match random.random_bool(filter_probability) {
@@ -249,4 +264,11 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
             );
         }
     }
+}
+
+/// A known issue: a late `p.a.b` remains after a replacement has stored the path `p.a` twice.
+#[test]
+#[should_panic(expected = r#""a.b":[19]"#)]
+fn nested_writes_give_the_result_of_version_order_in_seed_8130() {
+    check_seeds([8130], 24, 24, 0.0);
 }
