@@ -19,3 +19,5 @@ The id `Total 9000 oil`, beside amounts only, now needs JSON.
 **No rule decides the rest.** `id,stock⏎4711,5⏎Total 2 Kartons,5` is a file with a total. With the name
 of a product in place of `Kartons`, as in `Total 9000 Energy`, it is an ordinary stock list, and only a
 dictionary tells them apart. A sum does not: two products can have the same stock.
+`TOTAL 2 BOXES`, `Total Q1`, `Total 2026` and `Grand Count` are stored too. This stays open
+(`a_totals_label_with_the_form_of_a_product_is_no_document` is expected to fail).

@@ -49,3 +49,7 @@ than 20 rows away. That limit is a choice between the two readings.
 **Tried.** A limit of 32,767 bytes for every case. One mistyped quote or one short row then refuses a
 whole catalog, also with `--skip-invalid`
 (`a_quoted_cell_that_ends_in_a_digit_does_not_join_valid_rows`).
+
+**Open.** `a_misquoted_cell_of_over_20_valid_rows_is_refused` is expected to fail. So is
+`a_pair_of_quotes_after_a_digit_does_not_reopen_a_cell`: the first quote of `Kit M8"Pro"` reads as an
+inch mark, so its last is unmatched. 0.2.0 loads that file.

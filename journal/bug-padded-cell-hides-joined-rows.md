@@ -14,6 +14,7 @@ the delimiters before padded text missed cells with one space.
 **Measured** as joined files of 1,200 generated ones with a stray quote: 825 before, 489 with the second
 attempt, and 6 now. Those have no padded cell, only a leading space, as in `A,"Hose, Ate⏎B,Pipe 3/4",Ate`.
 The same bytes are a valid file with prose in a cell, so no rule separates them.
+[Right-aligned amounts](bug-right-aligned-amounts-join-rows.md) have since reduced the 6 to 2.
 
 **Test.** `a_stray_quote_joins_no_rows_around_a_padded_cell`,
 `spaces_around_the_delimiters_of_prose_are_no_padding`.

@@ -6,7 +6,7 @@ use rand::prelude::*;
 use serde_json::json;
 
 use crate::ingestion::{CSV, ingest_payload};
-use crate::supplier_files::{assert_refused, list_rows, try_list_rows};
+use crate::supplier_files::{assert_cause_and_line, assert_refused, list_rows, try_list_rows};
 
 const FIRST_LINES: &str = "Brake pad|Hose 1/2\"|\"Pro\" kit|Kit \"Pro\"|Bolt, M8|15\" wheel, black|\
     Hose 3/8\", black|Nut|Disc";
@@ -158,20 +158,35 @@ fn a_file_that_quotes_only_delimiters_and_line_breaks_yields_only_written_rows()
 #[test]
 fn no_line_of_a_long_cell_between_two_inch_marks_becomes_a_row() {
     let text_lines = "B1,2 sets,front\n".to_owned() + &"text\n".repeat(20);
-    for (first_line, inner_lines, last_line) in [
-        ("K1,\"Kit for 15\"", &text_lines, "size 8\",Ate"),
-        ("K1,Ate,\"Kit for 15\"", &text_lines, "size 8\""),
-        ("K1,\"Kit for 15\"", &"B1,2 sets,front\n".repeat(100), "size 8\",Ate"),
+    for (first_line, inner_lines, last_line, expected_cause) in [
+        ("K1,\"Kit for 15\"", &text_lines, "size 8\",Ate", None),
+        ("K1,Ate,\"Kit for 15\"", &text_lines, "size 8\"", None),
+        (
+            "K1,\"Kit for 15\"",
+            &"B1,2 sets,front\n".repeat(100),
+            "size 8\",Ate",
+            Some("a quoted field may continue up to line 103,"),
+        ),
     ] {
-        assert_no_valid_row(&format!("id,a,b\n{first_line}\n{inner_lines}{last_line}\n"));
+        assert_no_valid_row(
+            &format!("id,a,b\n{first_line}\n{inner_lines}{last_line}\n"),
+            expected_cause,
+        );
     }
 }
 
-/// Requires that each row of `file` is invalid, or that the whole file is refused.
+/// Requires that `file` is refused at line 2 with `expected_cause`. With `None`, requires that all
+/// lines below the header are one invalid row.
 #[track_caller]
-fn assert_no_valid_row(file: &str) {
-    let rows = try_list_rows(CSV, file.as_bytes()).unwrap_or_default();
-    assert!(rows.iter().all(|(_, row)| row.is_err()), "a line of a cell became a row in {file:?}");
+fn assert_no_valid_row(file: &str, expected_cause: Option<&str>) {
+    let result = try_list_rows(CSV, file.as_bytes());
+    match expected_cause {
+        Some(cause) => assert_cause_and_line(&result.expect_err(file), cause, 2),
+        None => {
+            let text = file.split_once('\n').unwrap().1.trim_end().to_owned();
+            assert_eq!(result.unwrap(), [(2, Err(text))], "a line of a cell became a row");
+        }
+    }
 }
 
 #[test]
@@ -186,10 +201,12 @@ fn no_line_of_a_misquoted_cell_between_two_complete_rows_becomes_a_row() {
         ("A,\"Pad, size 10\",5", "C,Type A\",5"),
         ("A,5,\"Pad, size 10\"", "C,5,Type A\""),
     ] {
-        for row_count in [0, 1, 19] {
+        for (row_count, expected_cause) in
+            [(0, None), (1, None), (19, Some("a quoted field may continue up to line 22,"))]
+        {
             let inner_rows = "P1,2 sets,rear\n".repeat(row_count);
             let file = format!("id,a,b\n{first_line}\n{inner_rows}{last_line}\n");
-            assert_no_valid_row(&file);
+            assert_no_valid_row(&file, expected_cause);
             assert_refused(&file, "no opening quote", row_count + 3);
         }
     }
@@ -256,5 +273,92 @@ fn spaces_around_the_delimiters_of_prose_are_no_padding() {
         "id,text,price\nA,\"Golf, 2019 \nPolo, 2021 \", $12.50 \n",
     ] {
         assert_eq!(ingest_payload(CSV, payload).expect(payload).len(), 1);
+    }
+}
+
+#[test]
+fn right_aligned_amounts_do_not_hide_joined_rows() {
+    for (first_price, inner_count, last_price) in
+        [(1.5, 500, 502.5), (1.5, 0, 12345.5), (1234.5, 0, 1234.5), (1234.5, 19, 12345.5)]
+    {
+        let inner_rows = format!("B;Nut;{first_price:8.2}\n").repeat(inner_count);
+        let rows =
+            format!("A;\"Hose;{first_price:8.2}\n{inner_rows}C;Pipe 3/4\";{last_price:8.2}\n");
+        for delimiter in [";", ",", "\t"] {
+            let payload = format!("id;name;price:number\n{rows}").replace(';', delimiter);
+            assert_refused(&payload, "probably not closed", 2);
+        }
+    }
+}
+
+#[test]
+fn decimal_commas_in_a_multi_line_cell_are_no_delimiters() {
+    for first_lines in
+        ["VW, GOLF IV (1J1)", "Steel, zinc plated ", "Thread M12x1,5", "Pad\nSizes 8,10"]
+    {
+        let text = format!("{first_lines}\nHeight: 52,9");
+        for (label, cell) in [("", ""), (",price", ",12.50"), (",price", ",   12.50")] {
+            let payload = format!("id,text{label}\nA1,\"{text}\"{cell}\n");
+            let documents = ingest_payload(CSV, &payload).expect(&payload);
+            assert!(parse_cells(&documents[0]).any(|cell| cell == text));
+            assert_eq!(list_rows(CSV, payload.as_bytes()), [(2, Ok(documents[0].clone()))]);
+        }
+    }
+}
+
+#[test]
+fn a_delimiter_between_digits_does_not_hide_joined_rows() {
+    for payload in [
+        "id,name\n1,\"Hose\n2,15\"\n",
+        "id,name\nOC 90,\"Hose\nOC 91,15\"\n",
+        "id,name\nA,\"Hose\nOC 91,Pipe 3/4\"\n",
+        "id,name\nA,\"Hose\nB,Nut\nOC 91,15\"\n",
+        "id, name\nA, \"Hose\nB, Pipe 1,5\"\n",
+        "id;name\nA;\"Hose\nB;Pipe 1,5\"\n",
+        "name,id\n\"Hose 12,4711\nPipe 3/4\",4712\n",
+    ] {
+        assert_refused(payload, "probably not closed", 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a well-formed file is refused")]
+fn a_comma_inside_a_word_of_a_multi_line_cell_is_no_delimiter() {
+    let result = ingest_payload(CSV, "id,text\nA1,\"Wheel bolt\nGolf,Polo 2020\"\n");
+    assert!(result.is_ok(), "a well-formed file is refused");
+}
+
+#[test]
+#[should_panic(expected = "a pair of quotes is refused")]
+fn a_pair_of_quotes_after_a_digit_does_not_reopen_a_cell() {
+    let result = ingest_payload(CSV, "id,name\nA,\"Pad, size 10\"\nB,Kit M8\"Pro\"\n");
+    assert!(result.is_ok(), "a pair of quotes is refused");
+}
+
+#[test]
+#[should_panic(expected = "three rows became one document")]
+fn a_single_leading_space_does_not_hide_joined_rows() {
+    let payload = "id,name,brand\nA,\"Hose, Ate\nB,Nut, Ate\nC,Pipe 3/4\",Ate\n";
+    assert!(ingest_payload(CSV, payload).is_err(), "three rows became one document");
+}
+
+#[test]
+#[should_panic(expected = "a line of a cell became a document")]
+fn a_misquoted_cell_of_over_20_valid_rows_is_refused() {
+    let inner_rows = "P1,2 sets,rear\n".repeat(20);
+    let file = format!("id,a,b\nK1,\"Disc 15\",front\n{inner_rows}Golf,Polo\",Ate\n");
+    assert!(ingest_payload(CSV, &file).is_err(), "a line of a cell became a document");
+    assert_no_valid_row(&file, Some("a quoted field may continue up to line 23,"));
+}
+
+#[test]
+fn a_long_list_with_the_cell_count_of_the_header_is_one_cell() {
+    let lines = "VW, GOLF IV (1J1)\n".repeat(30);
+    for payload in [
+        format!("id,text\nA1,\"{lines}VW, Polo 2004\"\n"),
+        format!("id,text\nA1,\"{lines}Height: 52,9\"\n"),
+        format!("text,id\n\"{lines}Front axle\",A1\n"),
+    ] {
+        assert_eq!(ingest_payload(CSV, &payload).expect(&payload).len(), 1);
     }
 }

@@ -10,7 +10,11 @@ use crate::ingestion::{CSV, ingest_payload};
 
 #[track_caller]
 pub fn assert_refused(payload: &str, cause: &str, line: usize) {
-    let message = ingest_payload(CSV, payload).expect_err(payload).message;
+    assert_cause_and_line(&ingest_payload(CSV, payload).expect_err(payload).message, cause, line);
+}
+
+#[track_caller]
+pub fn assert_cause_and_line(message: &str, cause: &str, line: usize) {
     let has_line = [' ', '.'].iter().any(|end| message.contains(&format!("line {line}{end}")));
     assert!(message.contains(cause) && has_line, "{message}");
 }
@@ -201,16 +205,15 @@ fn a_byte_order_mark_overrides_the_charset_for_any_chunking() {
     assert!(CharsetDecoder::new(Some("ebcdic")).is_err());
 }
 
+type ListedRow = (usize, Result<String, String>);
+
 /// Returns each row's line with its document, or with its text if it is invalid.
-pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<(usize, Result<String, String>)> {
+pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<ListedRow> {
     try_list_rows(format, bytes).unwrap()
 }
 
-/// Like `list_rows`, but returns `None` if the whole file is refused.
-pub fn try_list_rows(
-    format: DocumentFormat,
-    bytes: &[u8],
-) -> Option<Vec<(usize, Result<String, String>)>> {
+/// Like `list_rows`, but returns the error message if the whole file is refused.
+pub fn try_list_rows(format: DocumentFormat, bytes: &[u8]) -> Result<Vec<ListedRow>, String> {
     let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
     let mut rows = Vec::new();
     read_payload_rows(
@@ -231,8 +234,8 @@ pub fn try_list_rows(
             rows.push((row.line, result));
         },
     )
-    .ok()?;
-    Some(rows)
+    .map_err(|error| error.message)?;
+    Ok(rows)
 }
 
 #[test]
@@ -485,10 +488,38 @@ fn a_totals_label_with_unknown_words_is_no_document() {
 }
 
 #[test]
+#[should_panic(expected = "each row of totals became a document")]
+fn a_totals_label_with_the_form_of_a_product_is_no_document() {
+    let is_stored =
+        |label| ingest_payload(CSV, &format!("id,stock\n4711,5\n4712,7\n{label},12\n")).is_ok();
+    let labels = ["TOTAL 2 BOXES", "Total 2 Kartons", "Total Q1", "Total 2026", "Grand Count"];
+    let stored_count = labels.into_iter().filter(|&label| is_stored(label)).count();
+    assert_ne!(stored_count, labels.len(), "each row of totals became a document");
+    assert_eq!(stored_count, 0);
+}
+
+#[test]
+fn a_feed_with_text_formulas_updates_its_documents_of_version_2() {
+    let mut engine = TestEngine::new();
+    for (engine_version, price) in [(2, 10), (3, 12)] {
+        engine.engine_version = engine_version;
+        let payload = format!("id,=\"price\"\n=\"00123\",{price}\n");
+        let task = Task::write_documents(WriteMethod::Update, CSV, &payload);
+        assert!(engine.apply_task(task).error.is_none());
+    }
+    assert_eq!(list_documents(&engine.get_index()), [r#"{"id":"=\"00123\"","=\"price\"":"12"}"#]);
+}
+
+#[test]
+#[should_panic(expected = "a text formula is stored verbatim")]
 fn a_text_formula_gives_the_text_that_a_spreadsheet_shows() {
     let payload = "id,ean,note,formula\n=\"00123\",\"=\"\"0456\"\"\",=\"\",=\"a\"&\"b\"\n";
     let expected = r#"{"id":"00123","ean":"0456","note":null,"formula":"=\"a\"&\"b\""}"#;
-    assert_eq!(ingest_payload(CSV, payload).unwrap(), [expected]);
+    assert_eq!(
+        ingest_payload(CSV, payload).unwrap(),
+        [expected],
+        "a text formula is stored verbatim"
+    );
 }
 
 #[test]

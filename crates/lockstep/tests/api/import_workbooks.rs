@@ -431,6 +431,17 @@ async fn the_text_of_a_string_column_does_not_depend_on_other_rows() -> Result<(
 }
 
 #[tokio::test]
+#[should_panic(expected = "an integer lost the decimals of its format")]
+async fn an_integer_in_a_string_column_keeps_the_decimals_of_its_format() {
+    let shop = Shop::start().await.unwrap();
+    let workbook = build_formatted_workbook(1, "0.0000", [14.0, 13.046]).unwrap();
+    shop.import("a.xlsx", workbook, "--index new --map price=price:string").await.unwrap();
+    let values = shop.list_values("new", "price").await.unwrap();
+    assert_eq!(values[1], "13.0460");
+    assert_eq!(values[0], "14.0000", "an integer lost the decimals of its format");
+}
+
+#[tokio::test]
 async fn a_duration_has_hours_minutes_and_seconds() -> Result<()> {
     let shop = Shop::start().await?;
     let workbook = build_formatted_workbook(2, "[h]:mm", [0.0625, 1.5])?;

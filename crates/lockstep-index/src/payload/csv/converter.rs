@@ -68,10 +68,6 @@ fn append_cell(
     let reject_value = |expected: &str| {
         reject(format!("column `{}` expects {expected}, but found `{cell:.100}`", column.label))
     };
-    let cell = match column.column_type {
-        ColumnType::String => header.rules.unwrap_text_formula(cell),
-        _ => cell,
-    };
     match (column.column_type, cell.trim()) {
         (ColumnType::Unnamed, "") => {}
         (ColumnType::Unnamed, _) => {

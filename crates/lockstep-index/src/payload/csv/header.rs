@@ -169,7 +169,6 @@ impl CsvHeader {
         for (position, (column, cell)) in pairs.enumerate() {
             self.has_text_decimal_comma |=
                 reads_text && column.column_type == ColumnType::String && is_comma_amount(cell);
-            self.differs_in_version_2 |= cell.starts_with(b"=\"");
             if column.column_type != ColumnType::Number || number_cells.get(position) == Some(&true)
             {
                 continue;
@@ -236,12 +235,6 @@ impl CsvRules {
                 parse_spelling_by_digits(text).or_else(|| parse_accounting_zero(text))
             }
         }
-    }
-
-    /// Returns the text that a spreadsheet shows for `cell`. Exports write `="00123"` to keep zeros.
-    pub(super) fn unwrap_text_formula(self, cell: &str) -> &str {
-        let text = cell.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
-        text.filter(|text| self == Self::Version3 && !text.contains('"')).unwrap_or(cell)
     }
 }
 

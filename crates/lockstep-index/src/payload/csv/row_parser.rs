@@ -2,6 +2,7 @@
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
+use super::quote_errors::MAX_DOUBTFUL_RECORD_COUNT;
 use super::{CsvRules, reject};
 use crate::document::SyntaxError;
 use crate::limits::MAX_FIELD_COUNT;
@@ -144,7 +145,7 @@ impl RowParser {
         let count_all_delimiters = |line: &[u8]| memchr::memchr_iter(self.delimiter, line).count();
         let has_padded_cell = self
             .iterate_cell_bytes()
-            .any(|cell| is_padded(cell) && memchr::memchr2(b'\r', b'\n', cell).is_none());
+            .any(|cell| cell.starts_with(b" ") && memchr::memchr2(b'\r', b'\n', cell).is_none());
         let is_version_3 = self.rules == CsvRules::Version3;
         for (column, cell) in self.iterate_cell_bytes().enumerate() {
             if is_version_3 && self.is_between_ditto_marks(column, cell) {
@@ -167,6 +168,7 @@ impl RowParser {
                     && are_rows(&count_all_delimiters)
                     && self.are_spaces_padding(&lines, has_padded_cell)))
                 && (!inner.is_empty() || ends_with_size(last))
+                && !(is_version_3 && self.has_only_decimal_commas(column, &lines, count_delimiters))
             {
                 return reject(format!(
                     "a quoted field spans {} lines that are each a complete row, so its quote is \
@@ -179,6 +181,22 @@ impl RowParser {
         Ok(())
     }
 
+    /// Whether `count_delimiters` finds only commas inside numbers, as in `Height: 52,9`, in the
+    /// `lines` of the cell in `column`. After a cell such as `OC 90`, such a comma may end a cell.
+    fn has_only_decimal_commas(
+        &self,
+        column: usize,
+        lines: &[&[u8]],
+        count_delimiters: impl Fn(&[u8]) -> usize,
+    ) -> bool {
+        let ends_with_number = |cell: &[u8]| cell.contains(&b' ') && ends_with_size(cell);
+        self.delimiter == b','
+            && !self.skips_space
+            && column > 0
+            && !self.iterate_cell_bytes().take(column).any(ends_with_number)
+            && lines.iter().all(|line| count_delimiters(line) == count_decimal_commas(line))
+    }
+
     /// Whether the spaces after the delimiters in the `lines` of a cell are padding, and not prose.
     /// The less its last line looks like a row, the more padded cells that takes.
     fn are_spaces_padding(&self, lines: &[&[u8]], has_padded_cell: bool) -> bool {
@@ -186,6 +204,9 @@ impl RowParser {
             .iter()
             .any(|line| line.split(|&byte| byte == self.delimiter).skip(1).any(is_padded));
         let last_line = lines[lines.len() - 1];
+        // Many complete rows before an inch mark are as much evidence as a padded cell.
+        let has_padded_cell = has_padded_cell
+            || (lines.len() > MAX_DOUBTFUL_RECORD_COUNT && ends_with_size(last_line));
         let Some(offset) = memchr::memrchr(self.delimiter, last_line) else {
             return encloses_padded_cell && has_padded_cell;
         };
@@ -240,10 +261,18 @@ impl RowParser {
 }
 
 /// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
-/// negative amount has a parenthesis in place of the last one.
+/// negative amount has a parenthesis in place of the last one, and a right-aligned one has none.
 fn is_padded(text: &[u8]) -> bool {
-    matches!(text, [b' '] | [b' ', .., b' '])
+    matches!(text, [b' '] | [b' ', .., b' '] | [b' ', b' ', .., b'0'..=b'9'])
         || (matches!(text, [b' ', .., b')']) && !text.iter().any(u8::is_ascii_lowercase))
+}
+
+/// Counts the commas between digits, except in the first word, which may be an id and a size.
+fn count_decimal_commas(line: &[u8]) -> usize {
+    line.windows(3)
+        .skip_while(|bytes| bytes[0] != b' ')
+        .filter(|bytes| matches!(bytes, [b'0'..=b'9', b',', b'0'..=b'9']))
+        .count()
 }
 
 /// Whether a quote after `text` would be an inch mark.

@@ -1,0 +1,19 @@
+# Right-aligned amounts hid joined CSV rows
+
+**Found** by an independent model tester of the file fixes. Beside `%8.2f` prices, a stray quote and a
+later inch mark made one document of 502 rows, as in 0.2.0.
+
+**Cause.** A cell counted as padded only with a trailing space, so these delimiters counted as prose.
+
+**Fix.** From cluster version 3, padding is also a leading space in another cell of the row, or two spaces
+before text that ends in a digit. Over 20 complete rows before an inch mark are equal evidence.
+
+**Tests.** `right_aligned_amounts_do_not_hide_joined_rows`,
+`a_long_list_with_the_cell_count_of_the_header_is_one_cell`.
+
+**Measured** as joined files of 400 generated ones: 211 in 0.2.0 and before the fix, and 22 now. None of
+3,320 well-formed files is refused.
+
+**Open.** Those 22 have at most 7 rows, and most have only single leading spaces, as prose has
+(`a_single_leading_space_does_not_hide_joined_rows` is expected to fail). Single spaces hide any number of
+rows if the quote is in the first column, or if the last delimiter is between digits.
