@@ -70,6 +70,12 @@ pub enum Command {
     CloseWrites {
         request_ids: Vec<RequestId>,
     },
+    /// Moves a queued write before those of `passed_ids` that directly precede it on its indexes.
+    /// Requires cluster version 3.
+    MoveWrite {
+        request_id: RequestId,
+        passed_ids: Vec<RequestId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

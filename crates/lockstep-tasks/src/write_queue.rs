@@ -3,7 +3,7 @@
 //! The leader decides which writes conflict. The log only keeps their order across leader changes,
 //! and guarantees that a closed write is never registered.
 
-use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
+use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskType;
@@ -27,11 +27,16 @@ pub struct QueuedWrite {
     /// The name of the node that received the request.
     pub submitter: String,
     pub queued_at: TimestampMicros,
+    /// No task below this uid has arrived after the write and is registered before it without a
+    /// comparison. Retention keeps the other tasks within its budget. `TaskUid::MAX` if the write was
+    /// listed in order; `None` below cluster version 3, and for a write without an arrival time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_unchecked_uid: Option<TaskUid>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct WriteQueue {
-    /// By the log index of the `QueueWrite` entry.
+    /// By the log index of the `QueueWrite` entry. `MoveWrite` exchanges keys among the writes.
     pub entries: Table<u64, QueuedWrite>,
     /// By sequence number.
     pub closed_ids: Table<u64, RequestId>,
@@ -60,6 +65,25 @@ impl WriteQueue {
             self.entries.insert(log_index, write);
         }
         Ok(())
+    }
+
+    /// The write passes no write to one of its indexes that is not in `passed_ids`.
+    pub fn move_write(&mut self, id: RequestId, passed_ids: &[RequestId]) {
+        let Some(mut key) = self.find_log_index(id) else { return };
+        let write = self.entries[&key].clone();
+        let is_passed = |other: &QueuedWrite| passed_ids.contains(&other.request_id);
+        let predecessors = self.entries.range(..key).rev().take_while(|(_, other)| {
+            is_passed(other) || !other.index_uids.iter().any(|uid| write.index_uids.contains(uid))
+        });
+        let Some((&new_key, _)) = predecessors.filter(|(_, other)| is_passed(other)).last() else {
+            return;
+        };
+        let shifted_entries = self.entries.range(new_key..key).rev();
+        for (old_key, other) in Vec::from_iter(shifted_entries.map(|(key, it)| (*key, it.clone())))
+        {
+            self.entries.insert(std::mem::replace(&mut key, old_key), other);
+        }
+        self.entries.insert(new_key, write);
     }
 
     /// Fails if the write is closed. A write need not have been queued.

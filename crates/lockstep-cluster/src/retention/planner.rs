@@ -209,6 +209,12 @@ impl RetentionPlanner {
             (plan.retention_floor, blocker) =
                 (pin, Some(format!("batch {pin} is pinned by a backup")));
         }
+        let queue_pin = self.context.consensus.read_state(find_write_queue_pin);
+        let queue_pin = queue_pin.map(|pin| pin.max(input.first_batch_within_budget));
+        if let Some(pin) = queue_pin.filter(|pin| *pin < plan.retention_floor) {
+            (plan.retention_floor, blocker) =
+                (pin, Some(format!("batch {pin} is pinned by a queued write")));
+        }
         *self.blocker.lock() = blocker;
 
         let removed_ids = input.records.keys().filter(|id| !plan.records.contains_key(id));
@@ -240,6 +246,15 @@ impl RetentionPlanner {
         }
         retention_floor
     }
+}
+
+/// The first retained batch with a task that a queued write may have to be compared with. A truncated
+/// task counts as a conflict, which refuses the write.
+fn find_write_queue_pin(state: &TaskState) -> Option<BatchUid> {
+    let task_uid = state.queued_writes().filter_map(|write| write.first_unchecked_uid).min()?;
+    (get_retention_floor(state)..state.next_unfinished_batch_uid()).find(|uid| {
+        state.get_replay_batch(*uid).is_some_and(|batch| batch.last_task_uid >= task_uid)
+    })
 }
 
 /// Returns how many of a disk's bytes or inodes pins may hold, of which payloads have `used` now.

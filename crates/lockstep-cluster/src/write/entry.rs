@@ -325,7 +325,11 @@ impl Work {
         })
     }
 
-    pub fn build_queued_write(&self, queued_at: TimestampMicros) -> Option<QueuedWrite> {
+    pub fn build_queued_write(
+        &self,
+        queued_at: TimestampMicros,
+        first_unchecked_uid: TaskUid,
+    ) -> Option<QueuedWrite> {
         self.submission.as_ref().map(|submission| QueuedWrite {
             request_id: submission.request_id,
             index_uids: submission.index_uids.clone(),
@@ -334,6 +338,7 @@ impl Work {
             custom_metadata: submission.record.custom_metadata.clone(),
             submitter: submission.submitter.clone(),
             queued_at,
+            first_unchecked_uid: self.arrival_time.map(|_| first_unchecked_uid),
         })
     }
 

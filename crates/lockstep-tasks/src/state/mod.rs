@@ -138,6 +138,10 @@ impl TaskState {
                 self.write_queue.close_writes(&request_ids);
                 Ok(Reply::Applied)
             }
+            Command::MoveWrite { request_id, passed_ids } => {
+                self.write_queue.move_write(request_id, &passed_ids);
+                Ok(Reply::Applied)
+            }
         };
         result.unwrap_or_else(Reply::Rejected)
     }

@@ -211,6 +211,7 @@ mod tests {
             custom_metadata: Some("0".into()),
             submitter: "n1".into(),
             queued_at: 0,
+            first_unchecked_uid: None,
         }));
         let commands = [
             (listing, true),

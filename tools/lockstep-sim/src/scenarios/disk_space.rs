@@ -12,7 +12,7 @@ use crate::config::PAYLOAD_DIRECTORY;
 const RESERVE_BYTES: u64 = 48 << 20;
 
 impl Simulation {
-    fn restart_with_config(&mut self, configure: fn(&mut ClusterConfig)) {
+    pub(super) fn restart_with_config(&mut self, configure: fn(&mut ClusterConfig)) {
         let indexes = Vec::from_iter(0..self.hosts.len());
         for &index in &indexes {
             configure(&mut self.hosts[index].config);

@@ -9,7 +9,7 @@ use lockstep_tasks::{TaskFilter, TaskOperation};
 use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
+use super::{HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
 use crate::checker::Write;
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
@@ -18,7 +18,7 @@ use crate::workload::VALID_INDEX;
 const CLOCK_DRIFT: f64 = 0.09;
 
 impl Simulation {
-    fn change_leader(&mut self, leader: usize, target: usize) {
+    pub(super) fn change_leader(&mut self, leader: usize, target: usize) {
         let name = self.hosts[target].config.name.clone();
         self.hosts[leader]
             .spawn_operation(|node| async move { node.transfer_leadership(Some(&name)).await });
@@ -371,7 +371,11 @@ fn pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node() {
 /// The earlier write cannot pass the held one, which has no arrival time.
 #[test]
 fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
-    run_scenario(|simulation, leader, followers| {
+    run_scenario(|simulation, _, _| {
+        // Only the budget truncates a task that a queued write pins.
+        simulation.restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
+        let leader = simulation.find_leader().unwrap();
+        let followers = Vec::from_iter((0..HOST_COUNT).filter(|index| *index != leader));
         simulation.send_compressed_feed(followers[0], LEASE_DURATION, true);
         simulation.run_for_millis(500);
         let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
@@ -381,8 +385,8 @@ fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
         earlier.client.request_age = Duration::from_millis(400);
         let earlier = simulation.send_request(followers[2], earlier, 1, SMALL_BYTES);
         let held = simulation.hold_deletion(followers[3]);
-        assert_eq!(simulation.wait_for_uid(&later), Ok(2));
-        simulation.wait_until(|simulation| simulation.is_finished(leader, 2));
+        assert_eq!(simulation.wait_for_uid(&later), Ok(3));
+        simulation.wait_until(|simulation| simulation.is_finished(leader, 3));
         simulation.wait_for_truncation();
         simulation.change_leader(leader, followers[1]);
         drop(held);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_tasks::{Command, PayloadStatus, TaskState};
-use lockstep_types::{PayloadId, TimestampMicros};
+use lockstep_types::{ErrorCode, PayloadId, TimestampMicros};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -181,6 +181,14 @@ impl Registrar {
                 return Ok(WriteStatus::Queued);
             }
         };
+        // A concurrent request with the client's key may have been registered while this one waited.
+        if let (Some(submission), Ok(WriteStatus::Rejected(error))) = (&keyed_submission, &outcome)
+            && error.code == ErrorCode::NoQuorum
+            && let Ok(Some(task)) =
+                consensus.read_state(|state| submission.find_original_task(state))
+        {
+            return Ok(WriteStatus::Registered(task));
+        }
         let (Some(submission), Err(AttemptError::Refused(_))) = (keyed_submission, &outcome) else {
             return outcome;
         };

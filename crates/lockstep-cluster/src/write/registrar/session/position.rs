@@ -8,11 +8,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lockstep_tasks::{ReplayTask, RequestId, TaskOperation, TaskState, TaskType};
+use lockstep_tasks::{Command, ReplayTask, RequestId, TaskOperation, TaskState, TaskType};
 use lockstep_types::{IndexOperation, PayloadRef, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
-use super::{JobResult, Session};
+use super::{JobResult, Proposal, Session};
 use crate::apply::Preparer;
 use crate::replica::ReplicaContext;
 use crate::write::arrival_time::{ArrivalTime, MAX_CONCURRENT_INTERVAL};
@@ -27,6 +27,9 @@ const DELAY_PER_SORTING_TIME: u32 = 10;
 const MAX_SORTING_TIME: Duration = Duration::from_millis(50);
 
 const MAX_RECENT_TASK_COUNT: usize = 16_384;
+
+/// Keeps a `MoveWrite` entry below the size of a task record.
+const MAX_PASSED_IDS_PER_ENTRY: usize = 64;
 
 struct RecentTask {
     uid: TaskUid,
@@ -165,7 +168,45 @@ impl Session<'_> {
         }
         if let Some(&new_offset) = passed_offsets.last() {
             self.entries[new_offset..=offset].rotate_right(1);
+            if matches!(self.entries[new_offset].work.listing, Listing::Proposed | Listing::Listed)
+            {
+                self.log_position(new_offset, &self.list_passed_writes(new_offset));
+            }
         }
+    }
+
+    /// The listed writes that follow the entry at `offset` on one of its indexes.
+    pub(super) fn list_passed_writes(&self, offset: usize) -> Vec<RequestId> {
+        let position = &self.entries[offset].position;
+        let followers = self.entries[offset + 1..].iter().filter(|other| {
+            other.work.listing != Listing::Unlisted && other.position.shares_index(position)
+        });
+        followers.map(|other| other.position.id).collect()
+    }
+
+    /// Gives the entry at `offset` its position in the logged queue. A later leader's bounds of the
+    /// arrival times are too wide to restore it.
+    pub(super) fn log_position(&mut self, offset: usize, passed_ids: &[RequestId]) {
+        let Entry { position, work } = &self.entries[offset];
+        // No write has an arrival time below `ARRIVAL_ORDER_VERSION`.
+        if work.arrival_time.is_none() {
+            return;
+        }
+        for ids in passed_ids.rchunks(MAX_PASSED_IDS_PER_ENTRY) {
+            let command = Command::MoveWrite { request_id: position.id, passed_ids: ids.to_vec() };
+            self.commands.push((command, Proposal::Other));
+        }
+    }
+
+    /// The `first_unchecked_uid` that an earlier leader logged for the entry at `offset`, and whether
+    /// the submitter has confirmed the arrival time on which it depends.
+    fn get_logged_order(&self, offset: usize) -> Option<(TaskUid, bool)> {
+        let Entry { position, work } = &self.entries[offset];
+        let submission = work.submission.as_ref().filter(|_| work.listing != Listing::Unlisted)?;
+        let uid = self.registrar.context.consensus.read_state(|state| {
+            state.queued_writes().find(|write| write.request_id == position.id)?.first_unchecked_uid
+        })?;
+        Some((uid, submission.is_confirmed && !submission.arrival_stamp?.has_drift))
     }
 
     fn plan_inversion_check(
@@ -175,6 +216,12 @@ impl Session<'_> {
         delay: Duration,
     ) -> Option<InversionCheck> {
         let (context, position) = (&self.registrar.context, &self.entries[offset].position);
+        let logged_order = self.get_logged_order(offset);
+        let first_unchecked_uid = match logged_order {
+            Some((uid, true)) => uid,
+            _ => 0,
+        };
+        let is_listed_in_order = matches!(logged_order, Some((TaskUid::MAX, _)));
         let RecentTasks { tasks, started_at, next_uid } = &self.recent_tasks;
         let concurrent_until = arrival_time.earliest + MAX_CONCURRENT_INTERVAL;
         let later_tasks = (tasks.iter().rev())
@@ -190,17 +237,22 @@ impl Session<'_> {
             context.consensus.read_state(|state| {
                 // Once it was listed, an earlier leader let a later write pass this one only while
                 // its submitter was silent. So only the logged arrival time can make a task later.
-                // Retention drops that time, which is then bounded as in `get_listing_timestamp`.
+                // Retention drops that time, which is then bounded as in `get_listing_order`.
                 let listed_write = state.queued_writes().find(|it| it.request_id == position.id);
                 let listed_at = listed_write.map_or(u64::MAX, |write| write.queued_at);
                 let is_later = |enqueued_at, arrived_at: Option<u64>| match enqueued_at <= listed_at
                 {
                     true => arrived_at.is_none_or(|time| time > since),
-                    false => arrived_at.unwrap_or(listed_at) + age > timestamp,
+                    false => {
+                        // A task that arrived after such a listing was compared when it passed.
+                        let time =
+                            arrived_at.filter(|time| !is_listed_in_order || *time < listed_at);
+                        time.unwrap_or(listed_at) + age > timestamp
+                    }
                 };
                 let older_tasks = list_tasks_since(state, since, end_uid, &position.index_uids);
                 task_uids.extend(older_tasks.filter_map(|(uid, enqueued_at, arrived_at)| {
-                    is_later(enqueued_at, arrived_at).then_some(uid)
+                    (uid >= first_unchecked_uid && is_later(enqueued_at, arrived_at)).then_some(uid)
                 }));
             });
         }
@@ -216,17 +268,20 @@ impl Session<'_> {
     /// Returns `queued_at` for the entry at `offset`. No write that arrived after that time is
     /// registered first without a comparison, also under another leader. It is the entry's own arrival,
     /// unless a later write may precede the entry in this session or in the logged queue.
-    pub(super) fn get_listing_timestamp(
+    /// The second value tells a later leader which tasks to compare the entry with.
+    pub(super) fn get_listing_order(
         &self,
         offset: usize,
+        passed_ids: &[RequestId],
         now: TimestampMicros,
-    ) -> TimestampMicros {
-        let Entry { position, work } = &self.entries[offset];
-        let is_in_order = work.inversion_check.is_none()
-            && !self.entries[offset + 1..].iter().any(|other| {
-                other.work.listing != Listing::Unlisted && other.position.shares_index(position)
-            });
-        work.arrival_timestamp.filter(|_| is_in_order).unwrap_or(now)
+    ) -> (TimestampMicros, TaskUid) {
+        let work = &self.entries[offset].work;
+        if work.inversion_check.is_none() && passed_ids.is_empty() {
+            return (work.arrival_timestamp.unwrap_or(now), TaskUid::MAX);
+        }
+        let later_uids = work.inversion_check.iter().flat_map(|check| &check.task_uids);
+        let first_uid = later_uids.copied().fold(self.recent_tasks.next_uid, Ord::min);
+        (now, first_uid)
     }
 
     /// Records that the entry at `offset` has been registered as the task `uid`.

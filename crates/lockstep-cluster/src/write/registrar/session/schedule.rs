@@ -79,14 +79,18 @@ impl<'a> Session<'a> {
                     refusals.push((offset, build_queue_full_error()));
                     continue;
                 }
-                let queued_at = self.get_listing_timestamp(offset, timestamp);
+                let passed_ids = self.list_passed_writes(offset);
+                let (queued_at, first_uid) = self.get_listing_order(offset, &passed_ids, timestamp);
                 let Entry { position, work } = &mut self.entries[offset];
-                let write = work.build_queued_write(queued_at).expect("it arrived in this session");
+                let write = work
+                    .build_queued_write(queued_at, first_uid)
+                    .expect("it arrived in this session");
                 (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
                 work.listed_at = Some(context.get_time());
                 work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
                 self.commands
                     .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));
+                self.log_position(offset, &passed_ids);
             }
             if decision.has_waiters && self.record_waiter(offset) {
                 refusals.push((offset, build_slow_submitter_error()));
