@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{Endpoint, Priority, Runtime};
-use lockstep_tasks::{ApiKey, ApiKeyChange, PayloadStatus, TaskState, TaskSummary};
+use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, PayloadStatus, TaskState, TaskSummary};
 use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
@@ -171,7 +171,16 @@ impl Node {
 
     /// Fails an unfinished task on every replica, unless fresh searches already show it.
     pub async fn fail_task(&self, task_uid: TaskUid) -> Result<(), ApiError> {
-        write::fail_task(&self.context, task_uid).await
+        self.fail_task_with_key(task_uid, None).await
+    }
+
+    /// Like [`Self::fail_task`]. The leader refuses it if `authorizing_key` was deleted.
+    pub async fn fail_task_with_key(
+        &self,
+        task_uid: TaskUid,
+        authorizing_key: Option<ApiKeyIdentity>,
+    ) -> Result<(), ApiError> {
+        write::fail_task(&self.context, task_uid, authorizing_key).await
     }
 
     /// Waits until the local task state includes every entry committed before the call (I5).
@@ -183,7 +192,16 @@ impl Node {
 
     /// Removes the member `name` from the cluster (I9).
     pub fn remove_member(&self, name: &str) -> impl Future<Output = Result<(), ApiError>> {
-        self.membership.remove_member(name)
+        self.remove_member_with_key(name, None)
+    }
+
+    /// Like [`Self::remove_member`]. The leader refuses it if `authorizing_key` was deleted.
+    pub fn remove_member_with_key(
+        &self,
+        name: &str,
+        authorizing_key: Option<ApiKeyIdentity>,
+    ) -> impl Future<Output = Result<(), ApiError>> {
+        self.membership.remove_member(name, authorizing_key)
     }
 
     /// Moves leadership to `target`, or to the most up-to-date voter. Returns the leader's name.
@@ -191,7 +209,16 @@ impl Node {
         &self,
         target: Option<&str>,
     ) -> impl Future<Output = Result<String, ApiError>> {
-        self.membership.transfer_leadership(target)
+        self.transfer_leadership_with_key(target, None)
+    }
+
+    /// Like [`Self::transfer_leadership`]. The leader refuses it if `authorizing_key` was deleted.
+    pub fn transfer_leadership_with_key(
+        &self,
+        target: Option<&str>,
+        authorizing_key: Option<ApiKeyIdentity>,
+    ) -> impl Future<Output = Result<String, ApiError>> {
+        self.membership.transfer_leadership(target, authorizing_key)
     }
 
     /// Waits a short time for the index to load, for a lease holder to forward to and for the

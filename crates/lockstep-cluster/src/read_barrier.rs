@@ -1,10 +1,12 @@
 //! The read-index barrier that precedes reads of tasks and batches (I5).
 
 use lockstep_runtime::{Lane, Request};
+use lockstep_tasks::ApiKeyIdentity;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::consensus::{ClusterView, ConsensusError};
+use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,19 @@ pub(crate) async fn pass_read_barrier(node: &NodeContext) -> bool {
         }
     };
     timeout(remaining_duration, pass_barrier).await.is_ok()
+}
+
+/// On the leader of `term`, refuses a request if the deletion of `authorizing_key` has committed.
+pub(crate) async fn confirm_authorizing_key(
+    node: &NodeContext,
+    term: u64,
+    authorizing_key: Option<ApiKeyIdentity>,
+) -> Result<(), AttemptError> {
+    let Some(key) = authorizing_key else { return Ok(()) };
+    let read_index = node.consensus.confirm_leadership(term).await?;
+    let applied = node.consensus.wait_for_applied(read_index);
+    node.consensus.run_while_leading(term, applied).await.ok_or(AttemptError::NotLeader)?;
+    node.consensus.read_state(|state| state.check_key_exists(&key)).map_err(AttemptError::Refused)
 }
 
 async fn fetch_read_index(node: &NodeContext, view: &ClusterView) -> Option<u64> {

@@ -52,3 +52,13 @@ pub(crate) mod field_change {
         Ok(Vec::deserialize(deserializer)?.pop())
     }
 }
+
+/// The first cluster version in which every member checks an [`ApiKeyIdentity`].
+pub const KEY_IDENTITY_VERSION: u32 = 3;
+
+/// Distinguishes a key from an earlier or later key with the same `uid`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKeyIdentity {
+    pub uid: String,
+    pub created_at: TimestampMicros,
+}

@@ -17,7 +17,7 @@ mod state;
 mod table;
 mod write_queue;
 
-pub use api_keys::{ApiKey, ApiKeyChange};
+pub use api_keys::{ApiKey, ApiKeyChange, ApiKeyIdentity, KEY_IDENTITY_VERSION};
 pub use backups::{BackupPin, Backups, UpdateBackups};
 pub use command::*;
 pub use history::{

@@ -14,6 +14,7 @@ mod voters;
 use std::sync::Arc;
 
 use admission::Admissions;
+use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
 pub(crate) use version::raise_initial_version;
 use voters::VoterChanges;
@@ -43,15 +44,20 @@ impl Membership {
         Self { node: node.clone(), voters }
     }
 
-    pub fn remove_member(&self, name: &str) -> impl Future<Output = Result<(), ApiError>> {
-        operator::remove_member(&self.voters, name)
+    pub fn remove_member(
+        &self,
+        name: &str,
+        authorizing_key: Option<ApiKeyIdentity>,
+    ) -> impl Future<Output = Result<(), ApiError>> {
+        operator::remove_member(&self.voters, name, authorizing_key)
     }
 
     pub fn transfer_leadership(
         &self,
         target: Option<&str>,
+        authorizing_key: Option<ApiKeyIdentity>,
     ) -> impl Future<Output = Result<String, ApiError>> {
-        operator::transfer_leadership(&self.node, target)
+        operator::transfer_leadership(&self.node, target, authorizing_key)
     }
 
     pub async fn resign_leadership(&self) {

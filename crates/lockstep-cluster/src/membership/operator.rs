@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -10,11 +11,13 @@ use super::voters::{VoterChanges, find_shrink_blocker};
 use crate::consensus::MembershipChange;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
-use crate::read_barrier::pass_read_barrier;
+use crate::read_barrier::{confirm_authorizing_key, pass_read_barrier};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RemoveMember {
     name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    authorizing_key: Option<ApiKeyIdentity>,
 }
 
 impl LeaderRequest for RemoveMember {
@@ -34,6 +37,7 @@ impl LeaderRequest for RemoveMember {
         })?;
         node.consensus.confirm_leadership(term).await?;
         changes.end_interrupted_change(term).await?;
+        confirm_authorizing_key(node, term, self.authorizing_key).await?;
         let view = node.consensus.get_view();
         let (ids, voters) = (view.find_member_ids(&self.name), &view.voter_sets[0]);
         let (remaining_voters, learners) = (voters - &ids, &ids - voters);
@@ -61,6 +65,8 @@ impl LeaderRequest for RemoveMember {
 pub(super) struct TransferLeadership {
     target: Option<String>,
     original_term: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    authorizing_key: Option<ApiKeyIdentity>,
 }
 
 /// Without a `target`, the leader of any later term fulfills the request.
@@ -90,6 +96,7 @@ impl LeaderRequest for TransferLeadership {
         if is_transferred(self.target.as_deref(), self.original_term, own_name, term) {
             return Ok(own_name.clone());
         }
+        confirm_authorizing_key(node, term, self.authorizing_key).await?;
         let view = node.consensus.get_view();
         let find_voter = |name: String| {
             let voter = view.find_member_ids(&name).into_iter().find(|id| view.is_voter(*id));
@@ -105,25 +112,31 @@ impl LeaderRequest for TransferLeadership {
     }
 }
 
-pub(super) async fn remove_member(changes: &Arc<VoterChanges>, name: &str) -> Result<(), ApiError> {
+pub(super) async fn remove_member(
+    changes: &Arc<VoterChanges>,
+    name: &str,
+    authorizing_key: Option<ApiKeyIdentity>,
+) -> Result<(), ApiError> {
     let node = &changes.node;
     // The leader accepts an unknown name, because it cannot tell a retry from a mistake.
     if pass_read_barrier(node).await && node.consensus.get_view().find_member_ids(name).is_empty() {
         let message = format!("The cluster has no member named `{name}`.");
         return Err(ApiError::new(ErrorCode::BadRequest, message));
     }
-    let request = RemoveMember { name: name.to_owned() };
+    let request = RemoveMember { name: name.to_owned(), authorizing_key };
     node.leader_calls.call_leader(changes, request, node.config.membership_timeout).await
 }
 
 pub(super) async fn transfer_leadership(
     node: &Arc<NodeContext>,
     target: Option<&str>,
+    authorizing_key: Option<ApiKeyIdentity>,
 ) -> Result<String, ApiError> {
     let original_term = node.consensus.get_view().term;
-    let request = TransferLeadership { target: target.map(str::to_owned), original_term };
+    let request =
+        TransferLeadership { target: target.map(str::to_owned), original_term, authorizing_key };
     match node.leader_calls.call_leader(node, request, node.config.membership_timeout).await {
-        Err(error) if error.code != ErrorCode::BadRequest => {
+        Err(error) if !matches!(error.code, ErrorCode::BadRequest | ErrorCode::InvalidApiKey) => {
             // The last attempt may have succeeded with no time left to confirm it.
             let view = node.consensus.get_view();
             let leader = view.get_leader().map(|leader| leader.name.clone());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_tasks::{ApiKey, ApiKeyChange, Command, Reply};
+use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, Command, KEY_IDENTITY_VERSION, Reply};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -11,6 +11,7 @@ use crate::apply::fence_task;
 use crate::consensus::Applied;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
+use crate::read_barrier::confirm_authorizing_key;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SubmitCommand(Command);
@@ -41,6 +42,30 @@ impl LeaderRequest for SubmitCommand {
             Applied { reply: Reply::Rejected(error), .. } => Err(AttemptError::Rejected(error)),
             applied => Ok(applied),
         }
+    }
+}
+
+/// Sent from [`KEY_IDENTITY_VERSION`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FailTaskWithKey {
+    task_uid: TaskUid,
+    authorizing_key: Option<ApiKeyIdentity>,
+}
+
+impl LeaderRequest for FailTaskWithKey {
+    type Handler = NodeContext;
+    type Output = ();
+    const SERVICE: &'static str = "write.fail_task";
+
+    async fn execute_request(
+        self,
+        node: &NodeContext,
+        term: u64,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        confirm_authorizing_key(node, term, self.authorizing_key).await?;
+        let command = SubmitCommand(Command::FailTask { task_uid: self.task_uid });
+        command.execute_request(node, term, deadline).await.map(drop)
     }
 }
 
@@ -86,7 +111,16 @@ pub(crate) async fn update_api_key(
     })
 }
 
-pub(crate) async fn fail_task(node: &Arc<NodeContext>, task_uid: TaskUid) -> Result<(), ApiError> {
+pub(crate) async fn fail_task(
+    node: &Arc<NodeContext>,
+    task_uid: TaskUid,
+    authorizing_key: Option<ApiKeyIdentity>,
+) -> Result<(), ApiError> {
+    let cluster_version = node.consensus.read_state(|state| state.cluster_version());
+    if authorizing_key.is_some() && cluster_version >= KEY_IDENTITY_VERSION {
+        let request = FailTaskWithKey { task_uid, authorizing_key };
+        return node.leader_calls.call_leader(node, request, node.config.write_timeout).await;
+    }
     let command = SubmitCommand(Command::FailTask { task_uid });
     node.leader_calls.call_leader(node, command, node.config.write_timeout).await.map(drop)
 }

@@ -32,6 +32,7 @@ pub(crate) fn start_writer(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> 
         Arc::new(Writer { node: node.clone(), registrar, stalled_uploads: Default::default() });
     node.leader_calls.register_service::<submitter::SubmitTask>(&writer);
     node.leader_calls.register_service::<commands::SubmitCommand>(node);
+    node.leader_calls.register_service::<commands::FailTaskWithKey>(node);
     tasks.spawn_with(&writer, async |writer| writer.registrar.run().await);
     writer
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lockstep_search::{ExcludedAttributes, Restrictions};
-use lockstep_tasks::matches_index_pattern;
+use lockstep_tasks::{ApiKeyIdentity, matches_index_pattern};
 use lockstep_types::{ErrorCode, TimestampMicros};
 
 use super::Action;
@@ -28,6 +28,11 @@ pub(crate) struct Credential {
 impl Credential {
     pub(crate) fn get_key_uid(&self) -> Option<&str> {
         self.key.as_ref().map(|key| key.definition.uid.as_str())
+    }
+
+    pub(crate) fn get_key_identity(&self) -> Option<ApiKeyIdentity> {
+        let key = &self.key.as_ref()?.definition;
+        Some(ApiKeyIdentity { uid: key.uid.clone(), created_at: key.created_at })
     }
 
     pub(crate) fn get_key_usage(&self) -> Option<&Arc<Usage>> {

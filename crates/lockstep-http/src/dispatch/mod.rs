@@ -164,6 +164,43 @@ async fn check_master_key(api: &Api, route: &Route) -> ApiResult<()> {
     authenticator.check_master_key()
 }
 
+/// Fails if the local task state has the deletion of the request's key.
+fn check_key_exists(api: &Api, request: &Request) -> ApiResult<()> {
+    let Some(key) = request.credential.get_key_identity() else { return Ok(()) };
+    api.node.read_state(|state| state.check_key_exists(&key))
+}
+
+/// Fails unless the request's key exists in the current state. The last known keys do not suffice
+/// for a request that changes the cluster.
+async fn confirm_key(api: &Api, request: &mut Request) -> ApiResult<()> {
+    let is_current = request.credential.get_key_uid().is_none()
+        || request.has_passed_key_barrier
+        || api.node.replica().leases.is_fresh()
+        || api.pass_read_barrier().await;
+    check_key_exists(api, request)?;
+    if is_current {
+        return Ok(());
+    }
+    Err(api_error!(
+        ErrorCode::NoQuorum,
+        "No majority confirms that the API key still exists. Retry, or use the master key."
+    ))
+}
+
+fn changes_cluster(route: &Route) -> bool {
+    route.method != Method::GET
+        && !route.path.starts_with("/cluster/backups")
+        && route.path != "/cluster/verify"
+}
+
+/// Whether the request may have changed replicated state, which a 403 would deny.
+fn may_have_effect(route: &Route, result: &ApiResult) -> bool {
+    changes_cluster(route)
+        && !result
+            .as_ref()
+            .is_err_and(|error| build_error_response(error.clone()).status().is_client_error())
+}
+
 async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     let route = request.route;
     check_master_key(api, route).await?;
@@ -191,8 +228,18 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     if has_unexpected_body {
         request.body.expect_empty().boxed().await?;
     }
+    if route.action == Some(Action::ClusterUpdate) && changes_cluster(route) {
+        confirm_key(api, request).boxed().await?;
+    }
     match route.handler {
-        Handler::Async(handle) => handle(api, request, &access).await,
+        Handler::Async(handle) => {
+            let result = handle(api, request, &access).await;
+            // The handler may have waited, and then read a state that is newer than the key's deletion.
+            if !may_have_effect(route, &result) {
+                check_key_exists(api, request)?;
+            }
+            result
+        }
         Handler::Constant(json) => Ok(build_response(JSON_CONTENT_TYPE, json)),
         Handler::Read(_) | Handler::Unsupported(_) => unreachable!("they have returned"),
     }

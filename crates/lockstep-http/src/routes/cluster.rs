@@ -151,20 +151,25 @@ pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> A
 
 pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let name = request.resource_id.clone();
-    api.call_node(|node| async move { node.remove_member(&name).await }).await?;
+    let key = request.credential.get_key_identity();
+    api.call_node(|node| async move { node.remove_member_with_key(&name, key).await }).await?;
     Ok(build_empty_response(StatusCode::NO_CONTENT))
 }
 
 pub(super) async fn transfer_leadership(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let body: LeaderTransfer = request.read_parameters().await?;
+    let key = request.credential.get_key_identity();
     let leader = api
-        .call_node(|node| async move { node.transfer_leadership(body.target.as_deref()).await })
+        .call_node(|node| async move {
+            node.transfer_leadership_with_key(body.target.as_deref(), key).await
+        })
         .await?;
     respond_ok(&NewLeader { leader })
 }
 
 pub(super) async fn fail_task(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let body: TaskFailure = request.read_parameters().await?;
-    api.call_node(|node| async move { node.fail_task(body.task_uid).await }).await?;
+    let key = request.credential.get_key_identity();
+    api.call_node(|node| async move { node.fail_task_with_key(body.task_uid, key).await }).await?;
     Ok(build_empty_response(StatusCode::NO_CONTENT))
 }

@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use lockstep_types::ErrorCode;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
@@ -97,7 +97,13 @@ impl Connection {
             // Closing with unread input sends a reset, which would hide a refusal from a client
             // that is still uploading.
             let mut sink = tokio::io::sink();
-            let discard_input = tokio::io::copy(&mut stream, &mut sink);
+            let discard_input = async {
+                // hyper neither answers an HTTP/2 preface nor shuts down the write side.
+                if result.is_err() {
+                    let _ = stream.shutdown().await;
+                }
+                tokio::io::copy(&mut stream, &mut sink).await
+            };
             let discard_timeout = self.limit_timeout(config.client_timeout);
             self.close_signal.run_until_cancelled(timeout(discard_timeout, discard_input)).await;
         }

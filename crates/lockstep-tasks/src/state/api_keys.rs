@@ -2,20 +2,34 @@
 
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 
-use crate::{ApiKeyChange, Reply, TaskState};
+use crate::{ApiKeyChange, ApiKeyIdentity, Reply, TaskState};
 
 /// Covers the key changes that can commit while one of them is being retried.
 const MAX_RECENT_REPLY_COUNT: usize = 256;
 
 const MAX_CHANGED_UID_COUNT: usize = 256;
 
+fn build_deleted_key_error() -> ApiError {
+    let message = "The provided API key was deleted before the request took effect.";
+    ApiError::new(ErrorCode::InvalidApiKey, message)
+}
+
+impl TaskState {
+    /// Fails if `key` was deleted, even if another key has its uid now.
+    pub fn check_key_exists(&self, key: &ApiKeyIdentity) -> Result<(), ApiError> {
+        match self.api_keys.get(&key.uid) {
+            Some(current) if current.created_at == key.created_at => Ok(()),
+            _ => Err(build_deleted_key_error()),
+        }
+    }
+}
+
 /// Makes a revocation apply to every request that has not yet taken effect.
 pub(super) fn check_authorizing_key(state: &TaskState, uid: Option<&str>) -> Result<(), ApiError> {
     if uid.is_none_or(|uid| state.api_keys.contains_key(uid)) {
         return Ok(());
     }
-    let message = "The provided API key was deleted before the request took effect.";
-    Err(ApiError::new(ErrorCode::InvalidApiKey, message))
+    Err(build_deleted_key_error())
 }
 
 pub(super) fn update_api_key_once(

@@ -179,3 +179,65 @@ async fn logs_are_json_and_contain_no_secret() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn restarted_node_gives_a_deleted_key_no_newer_state_and_no_effect() -> Result<()> {
+    let (mut cluster, _) = start_cluster(3, &["--read-barrier-timeout-ms", "60000"]).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (restarted, voter) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (master, restarted_master) = (cluster.get_client(leader), cluster.get_client(restarted));
+    let old_key = create_key(&restarted_master, &["*"], &["*"]).await?;
+    let client = replace_credential(&restarted_master, old_key["key"].as_str())?;
+    load_parts(&client).await?;
+    cluster.terminate_node(restarted).await?;
+    let (key_path, body) = (format!("/keys/{}", old_key["uid"].as_str().unwrap()), json!({}));
+    master.send_json(Method::DELETE, &key_path, &body).await?.into_success()?;
+    let new_key = create_key(&master, &["*"], &["*"]).await?;
+    cluster.pause_node(leader);
+    cluster.pause_node(voter);
+    cluster.start_node(restarted)?;
+    wait_until("the node searches with its last known keys", async || {
+        client.get_json(SEARCH_PATH).await
+    })
+    .await?;
+
+    let member_path = format!("/cluster/members/{}", cluster.get_client(voter).name);
+    let resume_majority = async {
+        // Exceeds `KEY_BARRIER_TIMEOUT`, so the requests are authorized with the old keys.
+        tokio::time::sleep(std::time::Duration::from_millis(700)).await;
+        cluster.resume_node(leader);
+        cluster.resume_node(voter);
+        Ok(())
+    };
+    let (keys, tasks, removal, ()) = tokio::try_join!(
+        client.get("/keys"),
+        client.get("/tasks"),
+        client.send_json(Method::DELETE, &member_path, &body),
+        resume_majority,
+    )?;
+    assert!(!keys.body.to_string().contains(new_key["key"].as_str().unwrap()));
+    assert_ne!(tasks.parse_header("Lockstep-Stale"), Some(false));
+    assert!(matches!(removal.status, 403 | 503), "{} {}", removal.status, removal.body);
+    Ok(())
+}
+
+#[tokio::test]
+async fn cluster_update_without_a_majority_requires_the_master_key() -> Result<()> {
+    let (mut cluster, _) = start_cluster(3, &[]).await?;
+    let master = cluster.get_client(0);
+    let key = create_key(&master, &["*"], &["*"]).await?;
+    let client = replace_credential(&master, key["key"].as_str())?;
+    let (path, body) = ("/cluster/trust-disk", json!({}));
+    assert_ne!(client.send_json(Method::POST, path, &body).await?.status, 503);
+    cluster.kill_node(1);
+    cluster.kill_node(2);
+    wait_until("the lease expires", async || {
+        ensure!(master.get("/health/fresh").await?.status == 503);
+        Ok(())
+    })
+    .await?;
+    assert_error(&client.send_json(Method::POST, path, &body).await?, 503, "no_quorum");
+    assert_ne!(master.send_json(Method::POST, path, &body).await?.status, 503);
+    client.get_json("/cluster").await?;
+    client.get_json("/tasks").await.map(drop)
+}

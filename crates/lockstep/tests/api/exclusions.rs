@@ -200,3 +200,49 @@ async fn rules_that_would_restrict_less_than_they_say_are_refused() -> Result<()
     assert_error(&response, 400, "invalid_api_key_exclude_attributes");
     cluster.verify_convergence().await
 }
+
+/// Sends `documents` to both twin indexes with a restricted key. Returns whether the tasks differ.
+async fn compare_twin_writes(settings: Value, documents: &[Value]) -> Result<bool> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    for path in ["/indexes/first/settings", "/indexes/other/settings"] {
+        master.run_task(Method::PATCH, path, &settings).await?;
+    }
+    let definition = json!({
+        "actions": ["*"], "indexes": ["*"], "excludeAttributes": ["secret"], "expiresAt": null,
+    });
+    let key = master.send_json(Method::POST, "/keys", &definition).await?.into_success()?;
+    let client = replace_credential(&master, key["key"].as_str())?;
+    let mut outcomes = [Vec::new(), Vec::new()];
+    for ((index_uid, secret), outcomes) in
+        [("first", 10), ("other", 20)].into_iter().zip(&mut outcomes)
+    {
+        let path = format!("/indexes/{index_uid}/documents");
+        for document in documents {
+            for method in [Method::PUT, Method::POST] {
+                master.run_task(Method::POST, &path, &json!([{"id": 1, "secret": secret}])).await?;
+                let task = client
+                    .wait_for_task(client.submit_task(method, &path, document).await?)
+                    .await?;
+                outcomes.push(json!([task["status"], task["details"], task["error"]]));
+            }
+        }
+    }
+    Ok(outcomes[0] != outcomes[1])
+}
+
+#[tokio::test]
+async fn no_write_outcome_depends_on_an_excluded_value() -> Result<()> {
+    let documents =
+        [json!({"id": 1, "secret": 10}), json!({"id": 1, "secret.part": 10}), json!({"id": 1})];
+    assert!(!compare_twin_writes(json!({}), &documents).await?);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outcome depends on the excluded version")]
+async fn no_write_outcome_depends_on_an_excluded_version() {
+    let (settings, documents) =
+        (json!({"versionAttribute": "secret"}), [json!({"id": 1, "secret": 15})]);
+    let is_different = compare_twin_writes(settings, &documents).await.unwrap();
+    assert!(!is_different, "the outcome depends on the excluded version");
+}

@@ -210,3 +210,11 @@ async fn sighup_is_survived_and_sigterm_fails_health_before_it_stops_searches() 
     assert!(cluster.wait_for_exit(0).await?.success());
     cluster.verify_convergence().await
 }
+
+#[tokio::test]
+async fn http2_preface_closes_the_connection_before_the_client_timeout() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &["--client-timeout-ms", "3600000"]).await?;
+    let mut stream = open_connection(&client).await?;
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await?;
+    read_until_closed(&mut stream).await.map(drop)
+}

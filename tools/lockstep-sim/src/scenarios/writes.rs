@@ -345,3 +345,28 @@ fn old_write_is_refused_if_its_client_disconnects_during_a_short_transit() {
         }
     });
 }
+
+#[test]
+fn leader_refuses_the_operator_commands_of_a_deleted_key() {
+    run_scenario(|simulation, _, followers| {
+        let results = simulation.call_node(followers[0], |node| async move {
+            let creation =
+                ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
+            let ApiKey { uid, created_at, .. } =
+                node.update_api_key(creation.clone(), None).await.unwrap().unwrap();
+            let key = Some(lockstep_tasks::ApiKeyIdentity { uid: uid.clone(), created_at });
+            let error = node.fail_task_with_key(1000, key.clone()).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::TaskNotFound);
+            node.update_api_key(ApiKeyChange::Delete { uid }, None).await.unwrap();
+            node.update_api_key(creation, None).await.unwrap();
+            [
+                node.fail_task_with_key(1000, key.clone()).await,
+                node.transfer_leadership_with_key(None, key.clone()).await.map(drop),
+                node.remove_member_with_key(&node.config().name, key).await,
+            ]
+        });
+        for result in results {
+            assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::InvalidApiKey));
+        }
+    });
+}
