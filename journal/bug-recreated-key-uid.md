@@ -1,0 +1,7 @@
+# A reused key uid authorizes the deleted key's queued write (open)
+
+- **Found by:** an independent model tester of the clients and authorization.
+- **Symptom:** a key is deleted while its write is queued, and a search key is created with the same uid. The write is registered.
+- **Cause:** `RegisterTask` and `UpdateApiKey` name their key by uid only. The record of a `restore-task` names no key.
+- **Planned fix:** both entries carry an `ApiKeyIdentity`, which the state machine checks from cluster version 3.
+- **Test:** `recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key` is expected to fail.
