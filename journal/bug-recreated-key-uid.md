@@ -1,7 +1,9 @@
-# A reused key uid authorizes the deleted key's queued write (open)
+# A reused key uid authorizes the deleted key's queued write
 
 - **Found by:** an independent model tester of the clients and authorization.
 - **Symptom:** a key is deleted while its write is queued, and a search key is created with the same uid. The write is registered.
 - **Cause:** `RegisterTask` and `UpdateApiKey` name their key by uid only. The record of a `restore-task` names no key.
-- **Planned fix:** both entries carry an `ApiKeyIdentity`, which the state machine checks from cluster version 3.
-- **Test:** `recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key` is expected to fail.
+- **Fix:** both entries carry an `ApiKeyIdentity`, which the state machine checks from cluster version 3.
+- **Test:** `recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key`,
+  `recreated_uid_authorizes_no_entry_of_the_deleted_key_from_version_3`.
+- **Cost:** a uid and a timestamp in each entry that has an API key.

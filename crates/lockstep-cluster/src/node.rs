@@ -159,9 +159,9 @@ impl Node {
     pub async fn update_api_key(
         &self,
         change: ApiKeyChange,
-        authorizing_key_uid: Option<String>,
+        authorizing_key: Option<ApiKeyIdentity>,
     ) -> Result<Option<ApiKey>, ApiError> {
-        write::update_api_key(&self.context, change, authorizing_key_uid).await
+        write::update_api_key(&self.context, change, authorizing_key).await
     }
 
     /// The median of the voters' wall clocks.

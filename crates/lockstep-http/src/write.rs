@@ -99,6 +99,7 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
         custom_metadata,
         idempotency_key,
         authorizing_key_uid: key_uid.map(str::to_owned),
+        authorizing_key: request.credential.get_key_identity(),
         client,
         ..task
     };

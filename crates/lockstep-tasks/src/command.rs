@@ -10,8 +10,8 @@ use lockstep_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiKey, ApiKeyChange, IdempotencyKey, MemberRetention, QueuedWrite, RequestId, TaskFilter,
-    TaskSummary, TaskType, UpdateBackups,
+    ApiKey, ApiKeyChange, ApiKeyIdentity, IdempotencyKey, MemberRetention, QueuedWrite, RequestId,
+    TaskFilter, TaskSummary, TaskType, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -53,6 +53,9 @@ pub enum Command {
         /// As in [`RegisterTask`].
         #[serde(default)]
         authorizing_key_uid: Option<String>,
+        /// As in [`RegisterTask`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        authorizing_key: Option<ApiKeyIdentity>,
     },
     UpdateBackups(UpdateBackups),
     /// Enables the log entries, settings and indexing behavior of `version`, which every member
@@ -128,6 +131,9 @@ pub struct RegisterTask {
     /// no longer exists.
     #[serde(default)]
     pub authorizing_key_uid: Option<String>,
+    /// From cluster version 3, the entry is rejected if this key was deleted, even if its uid exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authorizing_key: Option<ApiKeyIdentity>,
     /// Set by the migration: the task applies under this engine version, whatever its batch names.
     #[serde(default)]
     pub engine_version: Option<u32>,
@@ -155,6 +161,7 @@ impl RegisterTask {
             request_id: None,
             preceding_request_id: None,
             authorizing_key_uid: None,
+            authorizing_key: None,
             engine_version: None,
             original_enqueued_at: None,
             arrived_at: None,

@@ -63,6 +63,7 @@ impl Log {
             request_id: None,
             preceding_request_id: None,
             authorizing_key_uid: None,
+            authorizing_key: None,
             engine_version: None,
         }
     }
@@ -293,4 +294,42 @@ fn deletion_removes_a_processing_task_once_it_finishes_and_keeps_an_enqueued_one
     assert_eq!(log.get_statuses(), [TaskStatus::Enqueued; 2]);
     assert_eq!(log.state.get_batch(0), None);
     assert!(log.state.get_replay_batch(0).is_some());
+}
+
+#[test]
+fn recreated_uid_authorizes_no_entry_of_the_deleted_key_from_version_3() {
+    for version in [2, 3] {
+        let mut log = Log::new();
+        log.append(Command::RaiseClusterVersion { version });
+        let build_command =
+            |request_id, change, key: Option<&ApiKeyIdentity>| Command::UpdateApiKey {
+                request_id,
+                timestamp: 0,
+                change,
+                authorizing_key_uid: key.map(|key| key.uid.clone()),
+                authorizing_key: key.cloned(),
+            };
+        let creation =
+            ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
+        let deletion = ApiKeyChange::Delete { uid: "key".into() };
+        let Reply::ApiKey(key) = log.append(build_command(1, creation.clone(), None)) else {
+            panic!("expected the created key");
+        };
+        let key = ApiKeyIdentity { uid: key.uid, created_at: key.created_at };
+        let register_task = |log: &mut Log, sequence| {
+            log.register_record(RegisterTask {
+                authorizing_key_uid: Some(key.uid.clone()),
+                authorizing_key: Some(key.clone()),
+                ..log.build_record(sequence)
+            })
+        };
+        assert!(matches!(register_task(&mut log, 0), Reply::Task(_)));
+        log.append(build_command(2, deletion.clone(), None));
+        log.append(build_command(3, creation, None));
+        for reply in
+            [register_task(&mut log, 1), log.append(build_command(4, deletion, Some(&key)))]
+        {
+            assert_eq!(matches!(reply, Reply::Rejected(_)), version == 3, "{reply:?}");
+        }
+    }
 }

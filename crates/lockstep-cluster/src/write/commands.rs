@@ -92,10 +92,17 @@ async fn check_task_is_unconfirmed(
 pub(crate) async fn update_api_key(
     node: &Arc<NodeContext>,
     change: ApiKeyChange,
-    authorizing_key_uid: Option<String>,
+    authorizing_key: Option<ApiKeyIdentity>,
 ) -> Result<Option<ApiKey>, ApiError> {
     let request_id = node.runtime.random.generate_u128();
-    let command = Command::UpdateApiKey { request_id, timestamp: 0, change, authorizing_key_uid };
+    let authorizing_key_uid = authorizing_key.as_ref().map(|key| key.uid.clone());
+    let command = Command::UpdateApiKey {
+        request_id,
+        timestamp: 0,
+        change,
+        authorizing_key_uid,
+        authorizing_key,
+    };
     let applied = node
         .leader_calls
         .call_leader(node, SubmitCommand(command), node.config.write_timeout)

@@ -49,6 +49,8 @@ pub struct TaskRequest {
     pub idempotency_key: Option<String>,
     /// The request's API key, unless that is the master key. Its deletion refuses the write.
     pub authorizing_key_uid: Option<String>,
+    /// As in [`RegisterTask`].
+    pub authorizing_key: Option<lockstep_tasks::ApiKeyIdentity>,
     pub client: ClientState,
     /// As in [`RegisterTask`].
     pub original_enqueued_at: Option<lockstep_types::TimestampMicros>,
@@ -71,6 +73,7 @@ impl TaskRequest {
             custom_metadata,
             idempotency_key,
             authorizing_key_uid,
+            authorizing_key: None,
             client,
             original_enqueued_at: None,
             changes_version_attribute: false,
@@ -205,6 +208,7 @@ impl SubmitTask {
             details_json,
             custom_metadata: request.custom_metadata,
             authorizing_key_uid: request.authorizing_key_uid,
+            authorizing_key: request.authorizing_key,
             original_enqueued_at: request.original_enqueued_at,
             ..RegisterTask::new(request.operation, key)
         };

@@ -125,9 +125,9 @@ async fn commit_change(
     change: ApiKeyChange,
 ) -> ApiResult<Option<KeyObject>> {
     let master_key = select_derivation_key(api).await?;
-    let sender_uid = access.credential.get_key_uid().map(str::to_owned);
+    let sender = access.credential.get_key_identity();
     let key =
-        api.call_node(|node| async move { node.update_api_key(change, sender_uid).await }).await?;
+        api.call_node(|node| async move { node.update_api_key(change, sender).await }).await?;
     Ok(key.map(|key| render_key(master_key, &key)))
 }
 

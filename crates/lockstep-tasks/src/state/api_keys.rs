@@ -2,7 +2,7 @@
 
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 
-use crate::{ApiKeyChange, ApiKeyIdentity, Reply, TaskState};
+use crate::{ApiKeyChange, ApiKeyIdentity, KEY_IDENTITY_VERSION, Reply, TaskState};
 
 /// Covers the key changes that can commit while one of them is being retried.
 const MAX_RECENT_REPLY_COUNT: usize = 256;
@@ -25,11 +25,16 @@ impl TaskState {
 }
 
 /// Makes a revocation apply to every request that has not yet taken effect.
-pub(super) fn check_authorizing_key(state: &TaskState, uid: Option<&str>) -> Result<(), ApiError> {
-    if uid.is_none_or(|uid| state.api_keys.contains_key(uid)) {
-        return Ok(());
+pub(super) fn check_authorizing_key(
+    state: &TaskState,
+    uid: Option<&str>,
+    key: Option<&ApiKeyIdentity>,
+) -> Result<(), ApiError> {
+    match key {
+        Some(key) if state.cluster_version() >= KEY_IDENTITY_VERSION => state.check_key_exists(key),
+        _ if uid.is_none_or(|uid| state.api_keys.contains_key(uid)) => Ok(()),
+        _ => Err(build_deleted_key_error()),
     }
-    Err(build_deleted_key_error())
 }
 
 pub(super) fn update_api_key_once(
@@ -38,14 +43,16 @@ pub(super) fn update_api_key_once(
     timestamp: TimestampMicros,
     change: ApiKeyChange,
     authorizing_key_uid: Option<String>,
+    authorizing_key: Option<ApiKeyIdentity>,
 ) -> Reply {
     let replies = &state.header.recent_api_key_replies;
     if let Some((_, reply)) = replies.iter().find(|(id, _)| *id == request_id) {
         return reply.clone();
     }
-    let reply = check_authorizing_key(state, authorizing_key_uid.as_deref())
-        .and_then(|()| update_api_key(state, timestamp, change))
-        .unwrap_or_else(Reply::Rejected);
+    let reply =
+        check_authorizing_key(state, authorizing_key_uid.as_deref(), authorizing_key.as_ref())
+            .and_then(|()| update_api_key(state, timestamp, change))
+            .unwrap_or_else(Reply::Rejected);
     let replies = &mut state.header.recent_api_key_replies;
     if replies.len() == MAX_RECENT_REPLY_COUNT {
         replies.pop_front();

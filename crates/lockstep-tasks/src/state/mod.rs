@@ -116,9 +116,20 @@ impl TaskState {
                 Ok(Reply::Applied)
             }
             Command::FailTask { task_uid } => fail_task(self, task_uid),
-            Command::UpdateApiKey { request_id, timestamp, change, authorizing_key_uid } => {
-                Ok(update_api_key_once(self, request_id, timestamp, change, authorizing_key_uid))
-            }
+            Command::UpdateApiKey {
+                request_id,
+                timestamp,
+                change,
+                authorizing_key_uid,
+                authorizing_key,
+            } => Ok(update_api_key_once(
+                self,
+                request_id,
+                timestamp,
+                change,
+                authorizing_key_uid,
+                authorizing_key,
+            )),
             Command::UpdateBackups(update) => {
                 self.header.backups.apply_update(update, &self.header.retention);
                 Ok(Reply::Applied)

@@ -35,7 +35,11 @@ pub(super) fn register_task(
         return Ok(Reply::Task(original));
     }
     dequeued?;
-    check_authorizing_key(state, record.authorizing_key_uid.as_deref())?;
+    check_authorizing_key(
+        state,
+        record.authorizing_key_uid.as_deref(),
+        record.authorizing_key.as_ref(),
+    )?;
 
     let uid = state.header.next_task_uid;
     state.header.next_task_uid += 1;

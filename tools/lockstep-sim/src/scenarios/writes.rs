@@ -372,16 +372,22 @@ fn leader_refuses_the_operator_commands_of_a_deleted_key() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted key's write was registered")]
 fn recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key() {
     run_scenario(|simulation, leader, followers| {
         let key = ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
         let changes = [ApiKeyChange::Delete { uid: "key".into() }, key.clone()];
-        simulation
+        let key = simulation
             .call_node(leader, |node| async move { node.update_api_key(key, None).await })
             .unwrap();
         let held = simulation.hold_deletion(followers[0]);
-        let request = TaskRequest { authorizing_key_uid: Some("key".into()), ..create_request() };
+        let request = TaskRequest {
+            authorizing_key_uid: Some("key".into()),
+            authorizing_key: key.map(|key| lockstep_tasks::ApiKeyIdentity {
+                uid: key.uid,
+                created_at: key.created_at,
+            }),
+            ..create_request()
+        };
         let revoked = simulation.send_request(followers[1], request, 1, SMALL_BYTES);
         simulation.wait_for_queue_length(leader, 2);
         for change in changes {
