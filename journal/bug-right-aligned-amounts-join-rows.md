@@ -17,3 +17,7 @@ before text that ends in a digit. Over 20 complete rows before an inch mark are 
 **Open.** Those 22 have at most 7 rows, and most have only single leading spaces, as prose has
 (`a_single_leading_space_does_not_hide_joined_rows` is expected to fail). Single spaces hide any number of
 rows if the quote is in the first column, or if the last delimiter is between digits.
+
+**Regression.** An independent model tester of this fix found that `Golf,  Polo 2004` counted as a right-aligned
+amount, which refused a valid file. An amount now has no lowercase letter. Test:
+`decimal_commas_in_a_multi_line_cell_are_no_delimiters`.

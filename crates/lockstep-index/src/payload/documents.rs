@@ -94,11 +94,6 @@ impl DocumentPayload {
         })
     }
 
-    /// Whether the rules of version 2 may give other documents, provided that all are valid.
-    pub fn differs_in_version_2(&self) -> bool {
-        self.csv_header.as_ref().is_some_and(|header| header.differs_in_version_2)
-    }
-
     pub fn document_count(&self) -> u32 {
         self.records.len() as u32
     }

@@ -150,9 +150,6 @@ impl DocumentChange {
 
     pub(super) fn differs_in_version_2(&self, index: Option<&IndexView>) -> bool {
         self.get_upload().is_some_and(|upload| upload.may_update_dotted_keys(index))
-            || self
-                .get_upload()
-                .is_some_and(|upload| upload.payload.documents.differs_in_version_2())
             || (self.filter.as_ref().and_then(|json| parse_deletion_filter(json).ok()))
                 .is_some_and(|filter| filter.differs_in_version_2())
     }

@@ -172,14 +172,16 @@ impl<'a> TaskApplier<'a> {
         let csv_rules = CsvRules::select_for_version(engine_version);
         let index = self.version.indexes.get(uid).map(Arc::as_ref);
         // A task is prepared under the newest rules.
+        let is_csv = matches!(
+            operation,
+            IndexOperation::WriteDocuments { format: DocumentFormat::Csv { .. }, .. }
+        );
         let preparation = preparation.filter(|preparation| match preparation {
             _ if csv_rules == CsvRules::NEWEST => true,
+            _ if is_csv => false,
             Preparation::Change(prepared) => !prepared.change.differs_in_version_2(index),
             Preparation::Parsed(change) => !change.differs_in_version_2(index),
-            _ => !matches!(
-                operation,
-                IndexOperation::WriteDocuments { format: DocumentFormat::Csv { .. }, .. }
-            ),
+            _ => true,
         });
         self.change_index(uid, allow_creation, |index| {
             let prepared_result = match preparation {

@@ -293,9 +293,13 @@ fn right_aligned_amounts_do_not_hide_joined_rows() {
 
 #[test]
 fn decimal_commas_in_a_multi_line_cell_are_no_delimiters() {
-    for first_lines in
-        ["VW, GOLF IV (1J1)", "Steel, zinc plated ", "Thread M12x1,5", "Pad\nSizes 8,10"]
-    {
+    for first_lines in [
+        "VW, GOLF IV (1J1)",
+        "Steel, zinc plated ",
+        "Thread M12x1,5",
+        "Fits Golf,  Polo 2004",
+        "Pad\nSizes 8,10",
+    ] {
         let text = format!("{first_lines}\nHeight: 52,9");
         for (label, cell) in [("", ""), (",price", ",12.50"), (",price", ",   12.50")] {
             let payload = format!("id,text{label}\nA1,\"{text}\"{cell}\n");
@@ -310,6 +314,7 @@ fn decimal_commas_in_a_multi_line_cell_are_no_delimiters() {
 fn a_delimiter_between_digits_does_not_hide_joined_rows() {
     for payload in [
         "id,name\n1,\"Hose\n2,15\"\n",
+        "id,name,price\nA,\"Belt 6PK 1200,14.50\nOC 92,12V fan 10\",639.90\n",
         "id,name\nOC 90,\"Hose\nOC 91,15\"\n",
         "id,name\nA,\"Hose\nOC 91,Pipe 3/4\"\n",
         "id,name\nA,\"Hose\nB,Nut\nOC 91,15\"\n",

@@ -119,6 +119,16 @@ fn a_batch_of_version_2_refuses_an_accounting_zero_that_was_prepared() {
 }
 
 #[test]
+fn a_batch_of_version_2_refuses_a_decimal_comma_in_a_multi_line_cell_that_was_prepared() {
+    let mut engine = TestEngine::new();
+    engine.engine_version = 2;
+    let task =
+        Task::write_documents(WriteMethod::Replace, CSV, "id,text\nA1,\"Pad\nHeight: 52,9\"");
+    engine.prepare_task(&task);
+    assert!(engine.apply_task(task).error.is_some());
+}
+
+#[test]
 fn only_the_id_marks_a_row_of_totals_or_a_note() {
     for payload in [
         "brand,id,price:number\nBosch,100234,5\nTotal,213770,7",
@@ -515,11 +525,11 @@ fn a_feed_with_text_formulas_updates_its_documents_of_version_2() {
 fn a_text_formula_gives_the_text_that_a_spreadsheet_shows() {
     let payload = "id,ean,note,formula\n=\"00123\",\"=\"\"0456\"\"\",=\"\",=\"a\"&\"b\"\n";
     let expected = r#"{"id":"00123","ean":"0456","note":null,"formula":"=\"a\"&\"b\""}"#;
-    assert_eq!(
-        ingest_payload(CSV, payload).unwrap(),
-        [expected],
-        "a text formula is stored verbatim"
-    );
+    let verbatim =
+        r#"{"id":"=\"00123\"","ean":"=\"0456\"","note":"=\"\"","formula":"=\"a\"&\"b\""}"#;
+    let documents = ingest_payload(CSV, payload).unwrap();
+    assert_ne!(documents, [verbatim], "a text formula is stored verbatim");
+    assert_eq!(documents, [expected]);
 }
 
 #[test]

@@ -263,15 +263,24 @@ impl RowParser {
 /// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
 /// negative amount has a parenthesis in place of the last one, and a right-aligned one has none.
 fn is_padded(text: &[u8]) -> bool {
-    matches!(text, [b' '] | [b' ', .., b' '] | [b' ', b' ', .., b'0'..=b'9'])
-        || (matches!(text, [b' ', .., b')']) && !text.iter().any(u8::is_ascii_lowercase))
+    matches!(text, [b' '] | [b' ', .., b' '])
+        || (matches!(text, [b' ', .., b')'] | [b' ', b' ', .., b'0'..=b'9'])
+            && !text.iter().any(u8::is_ascii_lowercase))
 }
 
 /// Counts the commas between digits, except in the first word, which may be an id and a size.
 fn count_decimal_commas(line: &[u8]) -> usize {
-    line.windows(3)
-        .skip_while(|bytes| bytes[0] != b' ')
-        .filter(|bytes| matches!(bytes, [b'0'..=b'9', b',', b'0'..=b'9']))
+    // As in `1200,14.50`.
+    let has_decimal_point = |fraction: &[u8]| {
+        let digit_count = fraction.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        matches!(fraction[digit_count..], [b'.', b'0'..=b'9', ..])
+    };
+    (0..line.len())
+        .map(|offset| &line[offset..])
+        .skip_while(|rest| rest[0] != b' ')
+        .filter(|rest| {
+            matches!(rest, [b'0'..=b'9', b',', b'0'..=b'9', ..]) && !has_decimal_point(&rest[2..])
+        })
         .count()
 }
 
