@@ -20,4 +20,4 @@ rows if the quote is in the first column, or if the last delimiter is between di
 
 **Regression.** An independent model tester of this fix found that `Golf,  Polo 2004` counted as a right-aligned
 amount, which refused a valid file. An amount now has no lowercase letter. Test:
-`decimal_commas_in_a_multi_line_cell_are_no_delimiters`.
+`two_spaces_before_prose_are_no_padding`.

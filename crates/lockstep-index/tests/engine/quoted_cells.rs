@@ -367,3 +367,9 @@ fn a_long_list_with_the_cell_count_of_the_header_is_one_cell() {
         assert_eq!(ingest_payload(CSV, &payload).expect(&payload).len(), 1);
     }
 }
+
+#[test]
+fn two_spaces_before_prose_are_no_padding() {
+    let payload = "id,text,price\nOC 90,\"Fits Golf,  Polo 2004\nHeight: 52,9\",12.50\n";
+    assert_eq!(ingest_payload(CSV, payload).unwrap().len(), 1);
+}
