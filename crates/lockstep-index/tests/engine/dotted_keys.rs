@@ -1,5 +1,6 @@
 //! Updates of dotted keys and of their parents.
 
+mod price_lists;
 mod seeded;
 
 use itertools::Itertools;

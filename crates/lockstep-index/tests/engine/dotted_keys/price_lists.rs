@@ -1,0 +1,104 @@
+//! Late, repeated and wide price lists whose columns are dotted keys.
+
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use super::{create_row, create_task, create_upgraded_engine, export_versions, read_last_document};
+use crate::harness::Task;
+
+/// A known issue. Cluster version 2 stores the same state whether the update is late or repeated.
+#[test]
+#[should_panic(expected = "the late dotted key is skipped")]
+fn a_late_dotted_key_applies_below_a_sibling_of_version_2() {
+    let (replacement, update) = ((1, r#"POST"p":{"net":10,"gross":12}"#), (2, r#""p.gross":24"#));
+    let late = create_upgraded_engine(&[replacement, (3, r#""p.net":30"#)], &[]);
+    let repeated =
+        create_upgraded_engine(&[replacement, update, (3, r#""p.net":30,"p.gross":12"#)], &[]);
+    let stored = read_last_document(&repeated);
+    assert_eq!(read_last_document(&late), stored);
+    assert_eq!(export_versions(&late), export_versions(&repeated));
+
+    let task = create_task(1, update.1).with_version(update.0);
+    assert_eq!(repeated.apply_task(task.clone()).error, None);
+    assert_eq!(read_last_document(&repeated), stored);
+    let is_refused = late.apply_task(task).error.is_some();
+    let expected = Some(create_row(1, r#""p":{"net":30,"gross":24}"#));
+    assert!(is_refused || read_last_document(&late) == expected, "the late dotted key is skipped");
+}
+
+/// Applies `writes` at the versions from 1 on, and then those with `repeated_versions` again.
+fn assert_repeats_change_nothing(writes: &[&str], repeated_versions: &[usize]) {
+    let engine = create_upgraded_engine(&[], &[]);
+    engine.apply_task(Task::update_settings(json!({ "filterableAttributes": ["p.net"] })));
+    let apply_write = |version: usize| {
+        engine.apply_task(create_task(1, writes[version - 1]).with_version(version)).error
+    };
+    (1..=writes.len()).for_each(|version| assert_eq!(apply_write(version), None));
+    let expected = read_last_document(&engine);
+    for &version in repeated_versions {
+        assert_eq!(apply_write(version), None, "the repeat failed: {version} of {writes:?}");
+        assert_eq!(read_last_document(&engine), expected);
+    }
+}
+
+const FREE_PART_DELETION: &str = "FILTERp.net < 1";
+
+#[test]
+#[should_panic(expected = "the repeat failed")]
+fn a_repeated_write_succeeds_below_a_filter_that_deleted_its_object() {
+    for [replacement, update] in [
+        [r#"POST"p":{"net":0,"gross":0}"#, r#""p.gross":4"#],
+        [r#"POST"p":{"net":5,"gross":6}"#, r#""p.net":0"#],
+        [r#""p":{"net":0,"gross":0}"#, r#""p.gross":4"#],
+    ] {
+        assert_repeats_change_nothing(&[replacement, update, FREE_PART_DELETION], &[1, 2, 1, 3, 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat failed")]
+fn a_repeated_write_succeeds_below_a_filter_that_never_matched() {
+    for newest in [r#""p.net":104"#, r#""p":{"net":104}"#] {
+        let writes =
+            [r#"POST"p":{"net":200,"gross":240}"#, r#""p.net":102"#, FREE_PART_DELETION, newest];
+        assert_repeats_change_nothing(&writes, &[2, 2, 1, 3, 4, 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bytes for each column")]
+fn the_history_of_a_wide_price_list_is_compact() {
+    let column_count = 200;
+    let row = (0..column_count).map(|column| format!(r#""p.c{column}":1"#)).join(",");
+    let writes = [r#"POST"p":{}"#].into_iter().chain(std::iter::repeat_n(&*row, 6));
+    let engine = create_upgraded_engine(&[], &Vec::from_iter((1..).zip(writes)));
+    let byte_count = export_versions(&engine).len() / column_count;
+    assert!(byte_count <= 30, "the history has {byte_count} bytes for each column");
+}
+
+#[test]
+#[should_panic(expected = "descending rows take")]
+fn a_late_row_does_not_replay_the_siblings_of_its_key() {
+    let engine = create_upgraded_engine(&[], &[]);
+    let (ids, key_count) = (0..8, 250);
+    let rows = ids.clone().map(|id| json!({ "id": id, "v": 0, "stock": {} }));
+    engine.apply_task(Task::replace_documents(Value::from_iter(rows)));
+    // The minimum of alternating runs excludes most scheduling delays.
+    let mut durations = [Duration::MAX; 2];
+    for run in 0..16 {
+        let rows = ids.clone().cartesian_product(0..key_count).map(|(id, key)| {
+            let version = run * 1000 + [key + 1, key_count - key][run % 2];
+            json!({ "id": id, "v": version, format!("stock.s{key}"): run })
+        });
+        let (task, start) = (Task::update_documents(Value::from_iter(rows)), Instant::now());
+        assert_eq!(engine.apply_task(task).error, None);
+        // The first runs fill the log.
+        if run >= 3 {
+            durations[run % 2] = durations[run % 2].min(start.elapsed());
+        }
+    }
+    let [ascending, descending] = durations;
+    assert!(descending < ascending * 15, "descending rows take {descending:?}, not {ascending:?}");
+}

@@ -1,0 +1,9 @@
+# A repeated row failed below a filter that had deleted its document
+
+**Found by** an independent model tester of `versionAttribute`.
+
+**How it showed.** After a `POST` of `price`, an update of `price.gross` and a deletion by `price.net < 1`, every export that repeated the first row failed with `invalid_document_version`. 0.2.0 accepts it.
+
+**Cause.** `hash_path_value` hashed the whole top-level field, so a changed sibling counted as a change of the filtered path.
+
+**Open.** `a_repeated_write_succeeds_below_a_filter_that_deleted_its_object` is expected to fail.
