@@ -11,6 +11,8 @@ use crate::replica::{count_batches, count_tasks};
 /// Clock rates may differ by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10;
 const MAX_OBSERVATION_COUNT: usize = 64;
+/// For how long after the first grant of a session reads wait for an observed staleness bound.
+const STALENESS_BOUND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `stale` and `stalenessMs` fields of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,12 +27,16 @@ pub(crate) enum LeaseStatus {
     Usable,
     /// The lease is being renewed, and is usable once a few more batches are published.
     Held,
+    /// The version has the lease's batches, but lacks an unfinished task that precedes every
+    /// observation. Its staleness is an estimate until that task is applied, which may be never.
+    StaleOnly,
     Absent,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Lease {
     session_nonce: u64,
+    first_granted_at: Option<Duration>,
     expires_at: Duration,
     /// Never decreases within a session.
     required_batch_count: u64,
@@ -64,10 +70,15 @@ impl LeaseState {
         let lease = &self.lease;
         let has_bound = (self.observations.front())
             .is_some_and(|oldest| oldest.task_count <= count_tasks(position));
+        let has_batches = count_batches(position) >= lease.required_batch_count;
+        let is_bound_overdue =
+            lease.first_granted_at.is_some_and(|time| now >= time + STALENESS_BOUND_TIMEOUT);
         if lease.session_nonce != session_nonce || now >= lease.expires_at {
             LeaseStatus::Absent
-        } else if has_bound && count_batches(position) >= lease.required_batch_count {
+        } else if has_bound && has_batches {
             LeaseStatus::Usable
+        } else if lease.is_renewed && has_batches && is_bound_overdue {
+            LeaseStatus::StaleOnly
         } else if lease.is_renewed {
             LeaseStatus::Held
         } else {
@@ -100,6 +111,7 @@ impl LeaseState {
             self.hold_reads(session_nonce, required_batch_count);
             self.lease.expires_at = requested_at + duration - duration / CLOCK_DRIFT_DIVISOR;
             self.lease.is_renewed = true;
+            self.lease.first_granted_at.get_or_insert(requested_at);
         }
     }
 

@@ -208,7 +208,8 @@ impl LeaseHolder {
         let (session_nonce, position) =
             (self.state.get_serving_state().session_nonce, self.state.get_position());
         let end = self.context.get_time().saturating_add(duration);
-        self.lease_state.load().get_status(session_nonce, position, end) != LeaseStatus::Absent
+        let status = self.lease_state.load().get_status(session_nonce, position, end);
+        matches!(status, LeaseStatus::Usable | LeaseStatus::Held)
     }
 
     /// The hold is visible to searches before the reply is built.

@@ -136,6 +136,7 @@ pub(super) struct Attempts<'a> {
     current: Option<CurrentAttempt>,
     pub progress: Arc<PollProgress>,
     pub is_any_overloaded: bool,
+    pub is_any_stale_only: bool,
     pub unreachable_targets: BTreeSet<NodeId>,
     pub unsuitable_targets: BTreeSet<NodeId>,
     pub failed_targets: BTreeSet<NodeId>,
@@ -152,6 +153,7 @@ impl<'a> Attempts<'a> {
             current: None,
             progress: Arc::default(),
             is_any_overloaded: false,
+            is_any_stale_only: false,
             unreachable_targets: BTreeSet::new(),
             unsuitable_targets: BTreeSet::new(),
             failed_targets: BTreeSet::new(),
@@ -247,6 +249,10 @@ impl<'a> Attempts<'a> {
                 return Some(response);
             }
             Some(Err(Decline::Overloaded)) => self.is_any_overloaded = true,
+            Some(Err(Decline::StaleOnly)) => {
+                self.is_any_stale_only = true;
+                self.unsuitable_targets.remove(&target);
+            }
             Some(Err(Decline::Failed)) => _ = self.failed_targets.insert(target),
             Some(Err(Decline::Unsuitable)) => _ = self.unsuitable_targets.insert(target),
             None => _ = self.unreachable_targets.insert(target),

@@ -30,6 +30,8 @@ pub enum Decline {
     Overloaded,
     /// A checksum failed or the engine panicked.
     Failed,
+    /// The node has a lease, but gives no fresh answer until it has applied an unfinished task.
+    StaleOnly,
 }
 
 type ReadResult = Result<Bytes, Decline>;

@@ -304,3 +304,50 @@ fn searches_continue_while_no_disk_can_store_a_confirmation() {
         simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
     });
 }
+
+#[test]
+fn searches_continue_after_a_power_loss_during_a_slow_batch() {
+    for host_count in [1, 3] {
+        run_cluster(host_count, |simulation, leader, _| {
+            simulation.wait_for_truncation();
+            let task_uid = simulation.send_stalled_write(leader, &[]);
+            let indexes = 0..simulation.hosts.len();
+            indexes.clone().for_each(|index| simulation.crash_host(index));
+            indexes.clone().for_each(|index| simulation.start_without_batches(index));
+            for index in indexes.clone() {
+                let started_at = simulation.now;
+                for result in simulation.search_continuously(index, 4000) {
+                    let answer = result.expect("a search was refused");
+                    assert!(answer.is_stale && answer.task_count == task_uid, "{answer:?}");
+                }
+                assert!(simulation.now - started_at < Duration::from_millis(4200));
+                assert!(!simulation.get_node(index).replica().leases.is_fresh());
+            }
+            for index in indexes {
+                simulation.get_process(index).engine.set_batches_stalled(false);
+                for result in simulation.search_continuously(index, 2000) {
+                    result.expect("a search was refused while only some replicas had the batch");
+                }
+            }
+            simulation.wait_until(|simulation| simulation.is_finished(leader, task_uid));
+            simulation.assert_fresh_searches(leader, 500);
+        });
+    }
+}
+
+/// The leader has the only lease, and no second replica confirms its newest batch.
+#[test]
+fn searches_continue_while_one_of_three_replicas_is_down_and_another_lags() {
+    run_cluster(3, |simulation, leader, followers| {
+        simulation.get_process(followers[0]).engine.set_batches_stalled(true);
+        simulation.time_completion(leader);
+        simulation.run_for_millis(5000);
+        simulation.kill_process(followers[1]);
+        simulation.send_write(leader, SMALL_BODY_BYTES);
+        for index in [followers[0], leader] {
+            for result in simulation.search_continuously(index, 3000) {
+                result.expect("a search was refused");
+            }
+        }
+    });
+}

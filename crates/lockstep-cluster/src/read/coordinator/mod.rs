@@ -29,6 +29,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// For how long after a start or a restore stale reads wait for the replay of the local log.
 const MAX_REPLAY_WAIT: Duration = Duration::from_secs(120);
+/// The cluster version from which every member decodes [`Decline::StaleOnly`].
+const STALE_ONLY_DECLINE_VERSION: u32 = 3;
 
 pub fn build_unavailable_error() -> ApiError {
     build_refusal("has no complete index state yet. `GET /cluster` shows its progress")
@@ -156,7 +158,7 @@ impl ReadCoordinator {
                 return Err(Decline::Overloaded);
             }
             _ if self.wait_for_usable_lease(&mut gate, MAX_HOLD_WAIT).await => {}
-            _ => return Err(Decline::Unsuitable),
+            _ => return Err(self.get_lease_decline()),
         }
         self.refuse_skipped_uid(&gate).or(Err(Decline::Unsuitable))?;
         match self.execute_locally(executor, &gate).await {
@@ -165,6 +167,15 @@ impl ReadCoordinator {
             LocalOutcome::Overloaded(_) => Err(Decline::Overloaded),
             LocalOutcome::Failed(_) => Err(Decline::Failed),
         }
+    }
+
+    /// Returns the reply to a forwarded read for which the lease is not usable.
+    fn get_lease_decline(&self) -> Decline {
+        let is_stale_only = self.leases.get_status(self.state.get_position())
+            == LeaseStatus::StaleOnly
+            && self.context.consensus.read_state(|state| state.cluster_version())
+                >= STALE_ONLY_DECLINE_VERSION;
+        if is_stale_only { Decline::StaleOnly } else { Decline::Unsuitable }
     }
 
     async fn handle_forwarded_read(self: Arc<Self>, read: ForwardedRead) -> ReadReply {
@@ -210,7 +221,7 @@ impl ReadCoordinator {
         loop {
             let position = self.state.get_position();
             let max_wait = match self.leases.get_status(position) {
-                LeaseStatus::Absent => return false,
+                LeaseStatus::Absent | LeaseStatus::StaleOnly => return false,
                 LeaseStatus::Usable if !gate.is_waiting_for_task(position) => return true,
                 LeaseStatus::Usable => gate.get_remaining_timeout(),
                 LeaseStatus::Held => {

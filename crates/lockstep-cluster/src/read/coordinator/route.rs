@@ -2,7 +2,8 @@
 //!
 //! When no named holder answers, the majority may just have been lost, which must cause no refusal
 //! (P4). So the read is refused only if holders are named again after that, and they fail again.
-//! Otherwise the names age, and the read is answered stale.
+//! Otherwise the names age, and the read is answered stale. So is a read whose holders are reachable,
+//! but wait for a batch.
 
 use std::time::Duration;
 
@@ -79,7 +80,11 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
                 .get_last_reply_time()
                 .map(|time| time + MAX_FORWARD_DURATION);
             if Some(Instant::now()) >= polled_until.max(Some(deadline)) {
-                return Err(self.build_error());
+                // A lease stays held for as long as no second replica confirms its holder's batch.
+                let is_held =
+                    self.held_at.is_some() || self.get_lease_status() == LeaseStatus::Held;
+                let response = if is_held { self.try_stale_state().await? } else { None };
+                return response.ok_or_else(|| self.build_error());
             }
             let has_lease = self.get_lease_status() != LeaseStatus::Absent;
             tokio::select! {
@@ -143,12 +148,25 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
         }
         let min_task = self.gate.get_remaining_min_task();
         let terms = ForwardTerms { requirement: Requirement::Fresh, min_task };
-        if self.attempts.start_due_attempt(&targets, terms)
-            || self.get_lease_status() != LeaseStatus::Absent
-        {
+        if self.attempts.start_due_attempt(&targets, terms) {
             return Ok(true);
         }
-        if self.attempts.is_any_overloaded || (named_at.is_some() && self.has_retried) {
+        let status = self.get_lease_status();
+        let is_stale_only = status == LeaseStatus::StaleOnly
+            || (status != LeaseStatus::Usable && self.attempts.is_any_stale_only);
+        if is_stale_only && self.allows_stale && !self.attempts.is_any_overloaded {
+            // The leader keeps naming such holders. Only one with another reason is asked again.
+            self.exhausted_at.get_or_insert(context.get_time());
+            let is_any_held =
+                targets.iter().any(|id| self.attempts.unsuitable_targets.contains(id));
+            return Ok(is_any_held && !self.has_retried);
+        }
+        if status != LeaseStatus::Absent {
+            return Ok(true);
+        }
+        if self.attempts.is_any_overloaded
+            || (named_at.is_some() && self.has_retried && held_at.is_none())
+        {
             return Err(self.build_error());
         }
         self.exhausted_at.get_or_insert(context.get_time());
