@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::TaskState;
-use lockstep_types::{NodeId, TaskUid};
+use lockstep_types::{NodeId, TaskUid, TimestampMicros};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -26,15 +26,34 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Two replicas have computed the same result for the tasks up to `task_uid`, at `revision`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct StoreConfirmation {
     task_uid: TaskUid,
     revision: u32,
+    /// The log entry that started the batch of `task_uid`.
+    log_index: u64,
+    /// Distinguishes the task from one that has the same uid in a forked history.
+    enqueued_at: TimestampMicros,
+}
+
+impl StoreConfirmation {
+    /// Returns `None` if `state` has no batch with `task_uid`.
+    fn from_state(state: &TaskState, task_uid: TaskUid, revision: u32) -> Option<Self> {
+        let log_index = state.find_replay_batch(task_uid)?.log_index;
+        let enqueued_at = state.get_enqueued_at_lower_bound(task_uid);
+        Some(Self { task_uid, revision, log_index, enqueued_at })
+    }
+
+    /// Whether `state` has the same task, or has finished that uid, which then cannot be failed.
+    fn matches_history(self, state: &TaskState) -> bool {
+        self.task_uid < count_tasks(state.last_finished_position())
+            || Self::from_state(state, self.task_uid, self.revision) == Some(self)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum StoreResponse {
-    /// One of the tasks is fenced or failed, or the write returned an error.
+    /// One of the tasks is fenced, failed or not in the log, or the write returned an error.
     NotStored,
     StoredLocally,
     StoredOnMajority,
@@ -46,10 +65,10 @@ impl Request for StoreConfirmation {
     const LANE: Lane = Lane::Control;
 }
 
-/// The leader's notice that a majority has stored the confirmation of this many tasks. It spares a
+/// The leader's notice that a majority has stored this confirmation. It spares a
 /// voter with slow outgoing links the round trip.
 #[derive(Serialize, Deserialize)]
-struct AnnounceConfirmation(u64);
+struct AnnounceConfirmation(StoreConfirmation);
 
 impl Request for AnnounceConfirmation {
     type Response = ();
@@ -139,8 +158,17 @@ impl ConfirmationStore {
         tasks.reported_count
     }
 
+    /// The counts never decrease, so a confirmation from a forked history must not raise them.
+    async fn verify_history(&self, request: StoreConfirmation) -> bool {
+        let is_match = || self.context.consensus.read_state(|state| request.matches_history(state));
+        is_match() || (self.context.wait_for_log(request.log_index).await && is_match())
+    }
+
     async fn handle_request(self: Arc<Self>, request: StoreConfirmation) -> StoreResponse {
-        let StoreConfirmation { task_uid, revision } = request;
+        if !self.verify_history(request).await {
+            return StoreResponse::NotStored;
+        }
+        let StoreConfirmation { task_uid, revision, .. } = request;
         let is_fenced = self.context.consensus.read_state(|state| {
             (revision >= get_revision(state, task_uid)).then(|| {
                 self.raise_reported_count(task_uid + 1);
@@ -160,7 +188,9 @@ impl ConfirmationStore {
     }
 
     async fn handle_announcement(self: Arc<Self>, announcement: AnnounceConfirmation) {
-        self.raise_replicated_count(announcement.0);
+        if self.verify_history(announcement.0).await {
+            self.raise_replicated_count(announcement.0.task_uid + 1);
+        }
     }
 
     fn raise_replicated_count(&self, task_count: u64) {
@@ -192,15 +222,24 @@ impl ConfirmationStore {
         if consensus.read_state(TaskState::cluster_version) < STORED_CONFIRMATION_VERSION {
             return;
         }
+        // A batch that was copied from a peer can be ahead of the local log.
+        let request = loop {
+            match consensus
+                .read_state(|state| StoreConfirmation::from_state(state, task_uid, revision))
+            {
+                Some(request) => break request,
+                None => sleep(RETRY_INTERVAL).await,
+            }
+        };
         let mut replicated_count = self.replicated_count.subscribe();
         tokio::select! {
             biased;
             _ = replicated_count.wait_for(|count| task_uid < *count) => {}
-            () = self.call_majority(StoreConfirmation { task_uid, revision }) => {}
+            () = self.call_majority(request) => {}
         }
         self.raise_replicated_count(task_uid + 1);
         if consensus.get_view().get_leading_term().is_some() {
-            tokio::spawn(self.clone().call_other_voters(AnnounceConfirmation(task_uid + 1)));
+            tokio::spawn(self.clone().call_other_voters(AnnounceConfirmation(request)));
         }
     }
 
@@ -252,10 +291,9 @@ impl ConfirmationStore {
                 return;
             }
             let request = consensus.read_state(|state| {
-                (task_count > count_tasks(state.last_finished_position())).then(|| {
-                    let task_uid = task_count - 1;
-                    StoreConfirmation { task_uid, revision: get_revision(state, task_uid) }
-                })
+                let finished_count = count_tasks(state.last_finished_position());
+                let task_uid = task_count.checked_sub(1).filter(|uid| *uid >= finished_count)?;
+                StoreConfirmation::from_state(state, task_uid, get_revision(state, task_uid))
             });
             if let Some(request) = request {
                 self.clone().call_other_voters(request).await;

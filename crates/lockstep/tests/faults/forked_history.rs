@@ -195,3 +195,54 @@ async fn batches_copied_from_a_lost_voter_are_discarded() -> Result<()> {
 async fn checkpoint_copied_from_a_lost_voter_is_replaced() -> Result<()> {
     trust_old_image(Source::Voter, Content::Checkpoint, 6).await
 }
+
+/// Such a confirmation would make `fail-task` refuse the new tasks with the lost uids.
+#[tokio::test]
+async fn voters_store_no_confirmation_of_a_lost_task() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let (lost, restored) = (0, [1, 2]);
+    add_parts(&cluster, lost, 0..1).await?;
+    let mut images = Vec::new();
+    for node in restored {
+        cluster.kill_node(node);
+        images.push(cluster.create_image(node)?);
+        cluster.verify_convergence().await?;
+    }
+    add_parts(&cluster, lost, 10..20).await?;
+    // The lease of the killed node keeps the next task unfinished.
+    cluster.kill_node(if cluster.wait_for_leader().await? == 1 { 2 } else { 1 });
+    let client = cluster.get_client(lost);
+    let lost_uid =
+        client.submit_task(Method::POST, DOCUMENTS_PATH, &generate_parts(20..21)).await?;
+    wait_for_status_number(&cluster, lost, "/lastAppliedTaskUid", |uid| uid >= lost_uid).await?;
+    cluster.kill_nodes(&[0, 1, 2]);
+    for (node, image) in restored.into_iter().zip(&images) {
+        cluster.roll_back_disk(node, image)?;
+        clear_runtime_directory(&mut cluster, node);
+        cluster.start_node(node)?;
+    }
+    for node in restored {
+        wait_for_status_field(&cluster, node, "/quorum").await?;
+        let url = cluster.get_client(node).url;
+        // The first command may also verify the second disk.
+        cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await.ok();
+    }
+    cluster.wait_until_fresh(&restored).await?;
+    let last_uid = add_parts(&cluster, restored[0], 30..31).await?;
+
+    // Without a leader, the lost node repeats its confirmation before it detects the fork.
+    let leader = cluster.wait_for_leader().await?;
+    cluster.kill_node(leader);
+    cluster.start_node(lost)?;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster.start_node(leader)?;
+    wait_for_status_field(&cluster, lost, "/forkedHistory").await?;
+    for node in restored {
+        let path = cluster.get_data_directory(node).join("tasks/confirmed");
+        for slot in std::fs::read(path).unwrap_or_default().chunks(lockstep_runtime::PAGE_BYTES) {
+            let task_count = u64::from_le_bytes(slot[..8].try_into()?);
+            assert!(task_count <= last_uid + 1, "node {node} has confirmed {task_count} tasks");
+        }
+    }
+    Ok(())
+}
