@@ -36,6 +36,21 @@ median behind the known time, the known time follows the upper one. There is no 
 
 **Test.** `clock_with_small_steps_among_two_running_voters_of_three_moves_no_timestamp`.
 
+## Backward steps across restarts
+
+**Found by** an independent model tester of the core.
+
+**Symptom and cause.** One of two running voters lost 1 s at each restart, and `enqueuedAt` was 12 s behind after 12 of
+them. The baselines were kept by process id.
+
+**Fix.** They are kept by voter. Between two of its processes, the local boot clock measures the interval.
+
+**Test.** `clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp`.
+
+**Open.** The restarted voter has no baseline of its own clock, so timestamps follow it if it becomes the leader. That
+needs a stored baseline, which was not tried. The expected failure is
+`clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads`.
+
 ## Proof that no protocol passes those two tests
 
 **The promises in conflict.** *Progress:* a connected majority acknowledges writes, and each response has its

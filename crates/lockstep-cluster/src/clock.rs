@@ -226,7 +226,10 @@ impl ClusterClock {
             *detector = BackwardStepDetector::default();
         }
         let samples = self.samples.lock();
-        detector.record_readings(samples.values().map(|sample| sample.0).chain([self.read_clock()]))
+        let own_sample = (None, (self.read_clock(), self.clock.get_boot_time()));
+        detector.record_readings(
+            samples.iter().map(|(id, sample)| (Some(*id), *sample)).chain([own_sample]),
+        )
     }
 
     /// A lower bound of the cluster time that depends on no wall clock.

@@ -1,27 +1,36 @@
 //! Detects a wall clock that falls behind the boot clock of its own machine.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_types::NodeId;
 
 use super::{CLOCK_RATE_ERROR_DIVISOR, Reading};
 
-/// By process id, the last reading before that wall clock began to lose time.
+/// A reading with the local boot time of its arrival.
+type Sample = (Reading, Duration);
+
+/// By voter, the last sample before that wall clock began to lose time. `None` is this node.
 #[derive(Default)]
-pub(super) struct BackwardStepDetector(BTreeMap<u64, Reading>);
+pub(super) struct BackwardStepDetector(BTreeMap<Option<NodeId>, Sample>);
 
 impl BackwardStepDetector {
     /// Returns whether a wall clock has lost more time than the rate error of a boot clock explains.
-    pub fn record_readings(&mut self, readings: impl Iterator<Item = Reading>) -> bool {
+    pub fn record_readings(
+        &mut self,
+        readings: impl Iterator<Item = (Option<NodeId>, Sample)>,
+    ) -> bool {
         let (baselines, mut has_step) = (std::mem::take(&mut self.0), false);
-        for reading in readings {
-            let process_id = reading.timestamp.process_id;
-            let baseline = baselines.get(&process_id).filter(|baseline| {
-                let elapsed =
-                    reading.timestamp.boot_time.saturating_sub(baseline.timestamp.boot_time);
+        for (node_id, (reading, received_at)) in readings {
+            let baseline = baselines.get(&node_id).filter(|(baseline, baseline_received_at)| {
+                // A restarted voter may have rebooted, so the local boot clock measures the interval.
+                let elapsed = (baseline.timestamp.measure_interval(reading.timestamp))
+                    .unwrap_or(received_at.saturating_sub(*baseline_received_at));
                 let min_elapsed = elapsed - elapsed / CLOCK_RATE_ERROR_DIVISOR;
                 reading.wall_time < baseline.wall_time + min_elapsed.as_micros() as u64
             });
             has_step |= baseline.is_some();
-            self.0.insert(process_id, *baseline.unwrap_or(&reading));
+            self.0.insert(node_id, *baseline.unwrap_or(&(reading, received_at)));
         }
         has_step
     }

@@ -181,3 +181,45 @@ fn clock_with_a_high_rate_among_two_running_voters_of_three_moves_no_timestamp()
     run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[0], 0.09, 0));
     run_cluster(3, |it, _, _| assert_gradual_error_is_ignored(it, &[1], 0.09, 0));
 }
+
+/// Of two running voters, one loses 1 s at each of 12 restarts. Returns its index and the other's.
+fn step_clock_across_restarts(simulation: &mut Simulation) -> (usize, usize) {
+    assert_timestamp_is_right(simulation, &[0, 0]);
+    let reference = simulation.find_leader().expect("a task has just finished");
+    let faulty = 1 - reference;
+    for step in 1..=12 {
+        simulation.kill_process(faulty);
+        simulation.hosts[faulty].clock.set_error(0.0, step * -1_000_000);
+        simulation.start_hosts(&[faulty]);
+        simulation.run_for_millis(2500);
+    }
+    (faulty, reference)
+}
+
+#[test]
+fn clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp() {
+    run_cluster(3, |simulation, _, _| {
+        let (_, reference) = step_clock_across_restarts(simulation);
+        assert_timestamp_matches_host(simulation, reference);
+    });
+}
+
+/// A node keeps no baseline of its own clock across a restart.
+#[test]
+#[should_panic(expected = ", expected")]
+fn clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads() {
+    run_cluster(3, |simulation, _, _| {
+        let (faulty, reference) = step_clock_across_restarts(simulation);
+        for _ in 0..20 {
+            if simulation.find_leader() != Some(faulty) {
+                simulation.kill_process(reference);
+                simulation.run_for_millis(3000);
+                simulation.start_hosts(&[reference]);
+                simulation.wait_until(|simulation| simulation.find_leader().is_some());
+            }
+        }
+        assert_eq!(simulation.find_leader(), Some(faulty));
+        simulation.run_for_millis(15_000);
+        assert_timestamp_matches_host(simulation, reference);
+    });
+}
