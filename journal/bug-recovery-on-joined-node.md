@@ -35,3 +35,9 @@ from that, so it needs another name, which the error says. The same test expecte
 **Fourth fix.** An independent model tester restored on a node that had joined after the newest generation, and got
 two clusters. `--follow` now records each change of the members in the file `owner`, and `restore` uses the newest
 list, also with `--until-task`. Test: `restore_knows_a_member_that_joined_after_the_generation`.
+
+**Open.** An independent model tester of the core restored a backup that was taken without `--follow` before the node
+joined, with `--join` removed and only that node in `--peers`. The emptied founders formed a second cluster. No file
+of the backup names the node, so the command has exactly the inputs of a separate copy under a new name, and a refusal
+would also refuse every test restore. The expected failure is
+`restore_knows_a_member_that_joined_after_a_backup_without_an_archive`.

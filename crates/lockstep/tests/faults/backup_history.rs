@@ -248,6 +248,28 @@ async fn restore_knows_a_member_that_joined_after_the_generation() -> Result<()>
     cluster.wait_until_all_vote().await?;
     wait_for_archive(&cluster).await?;
     follower.kill().await?;
+    assert_restore_is_refused_on_joined_node(cluster, joined).await
+}
+
+/// The command has the inputs of a separate copy (journal/bug-recovery-on-joined-node.md).
+#[tokio::test]
+#[should_panic(expected = "the restore was accepted")]
+async fn restore_knows_a_member_that_joined_after_a_backup_without_an_archive() {
+    let run_scenario = async || {
+        let mut cluster = start_cluster(3).await?;
+        cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+        take_backup(&cluster, 0).await?;
+        let joined = cluster.join_node(0, &[])?;
+        cluster.wait_until_all_vote().await?;
+        assert_restore_is_refused_on_joined_node(cluster, joined).await
+    };
+    run_scenario().await.unwrap();
+}
+
+async fn assert_restore_is_refused_on_joined_node(
+    mut cluster: Cluster,
+    joined: usize,
+) -> Result<()> {
     (0..4).try_for_each(|node| cluster.wipe_disk(node))?;
 
     // The command has no `--join`, and its `--peers` lists no founder.
@@ -255,7 +277,7 @@ async fn restore_knows_a_member_that_joined_after_the_generation() -> Result<()>
     let peers = format!("--peers={name}={}", cluster.get_peer_address(joined));
     let (path, directory) = (get_backup_path(&cluster), directory.to_string_lossy());
     let restore = ["restore", &path, "--name", &name, &peers, "--data-dir", &directory];
-    let error = cluster.run_command(&restore).await.unwrap_err();
+    let error = cluster.run_command(&restore).await.expect_err("the restore was accepted");
     assert!(error.to_string().contains("would form a second, empty cluster"), "{error}");
     Ok(())
 }
