@@ -64,10 +64,13 @@ impl PauseDetector {
         let gap = now - std::mem::replace(last_tick, now);
         if gap > MAX_CONCURRENT_INTERVAL {
             let mut stalls = self.stalls.lock();
+            // The process may not have read its sockets between two stalls that are this close.
+            let previous =
+                stalls.pop_back_if(|last| now - gap <= last.end + MAX_CONCURRENT_INTERVAL);
             if stalls.len() == MAX_STALL_COUNT {
                 stalls.pop_front();
             }
-            stalls.push_back(now - gap..now);
+            stalls.push_back(previous.map_or(now - gap, |stall| stall.start)..now);
         }
         if gap > MAX_PAUSE {
             tracing::warn!(?gap, "this process was paused; refusing the writes that waited in it");
