@@ -25,8 +25,10 @@ const MAX_READ_AHEAD_BYTES: u32 = 16 << 20;
 const MAX_CHUNKED_READ_AHEAD_BYTES: u32 = 1 << 30;
 /// A larger buffer grows only while half of the memory budget stays free for other work.
 const LARGE_READ_AHEAD_BYTES: u32 = 256 << 20;
-/// A short chunk keeps a read buffer of about this size allocated.
+/// A shorter chunk is copied, because it would keep a read buffer of about this size allocated.
 const MIN_CHUNK_BYTES: u32 = 8 << 10;
+/// The size of a copied chunk's node in the channel, with the padding of both allocations.
+const CHUNK_OVERHEAD_BYTES: u32 = 128;
 
 /// A chunk that the reader has yet to take.
 struct BufferedChunk {
@@ -73,7 +75,13 @@ impl ReadAhead {
             if remaining_bytes == Some(0) {
                 self.record_last_byte();
             }
-            let size_bytes = (size_bytes as u32).max(MIN_CHUNK_BYTES);
+            let (bytes, size_bytes) = match size_bytes as u32 {
+                size_bytes @ MIN_CHUNK_BYTES.. => (bytes, size_bytes),
+                size_bytes => (
+                    bytes.map(|bytes| Bytes::copy_from_slice(&bytes)),
+                    size_bytes + CHUNK_OVERHEAD_BYTES,
+                ),
+            };
             let may_be_near_end = remaining_bytes.unwrap_or(0) <= MAX_READ_AHEAD_BYTES.into();
             let buffered_bytes = max_bytes - capacity.available_permits() as u32;
             let may_grow = buffered_bytes < LARGE_READ_AHEAD_BYTES
@@ -129,6 +137,12 @@ mod tests {
         assert_eq!(read_chunks_ahead(256, 300 << 20), (false, 256 << 20));
     }
 
+    #[tokio::test]
+    async fn short_chunks_reserve_memory_in_proportion_to_their_size() {
+        let (is_noticed, reserved_bytes) = read_sized_chunks_ahead(200_000, 100, 4 << 30);
+        assert!(is_noticed && reserved_bytes < 50 << 20, "{reserved_bytes} bytes are reserved");
+    }
+
     /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
     #[tokio::test]
     #[should_panic(expected = "the last byte is unnoticed")]
@@ -143,9 +157,17 @@ mod tests {
 
     /// Returns whether the last byte is noticed before any chunk is taken, and the reserved bytes.
     fn read_chunks_ahead(chunk_count: usize, limit_bytes: u64) -> (bool, u64) {
+        read_sized_chunks_ahead(chunk_count, 4 << 20, limit_bytes)
+    }
+
+    fn read_sized_chunks_ahead(
+        chunk_count: usize,
+        chunk_bytes: usize,
+        limit_bytes: u64,
+    ) -> (bool, u64) {
         let (last_byte_time, receiver) = watch::channel(None);
         let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(limit_bytes));
-        let chunk = Bytes::from(vec![b' '; 4 << 20]);
+        let chunk = Bytes::from(vec![b' '; chunk_bytes]);
         let frames =
             futures::stream::iter((0..chunk_count).map(|_| Ok(Frame::data(chunk.clone()))));
         let (sender, _chunks) = mpsc::unbounded();
