@@ -101,15 +101,19 @@ impl Server {
     }
 }
 
-/// Accepts the pending connections and closes `listener`. An asynchronous `accept` would miss those
-/// that the reactor has not yet reported.
-fn drain_backlog(listener: tokio::net::TcpListener) -> io::Result<Vec<TcpStream>> {
+/// Accepts one pending connection for each item, so that the others use no file descriptor. Dropping
+/// the iterator closes `listener`. An asynchronous `accept` would miss the connections that the reactor
+/// has not yet reported.
+fn drain_backlog(listener: tokio::net::TcpListener) -> io::Result<impl Iterator<Item = TcpStream>> {
     let listener = listener.into_std()?;
-    let pending = listener.incoming().take(LISTEN_BACKLOG as usize).map_while(Result::ok);
+    let pending = (0..LISTEN_BACKLOG)
+        .map(move |_| listener.accept().map(|(stream, _)| stream).map_err(|error| error.kind()))
+        .take_while(|result| !matches!(result, Err(io::ErrorKind::WouldBlock)))
+        .flatten();
     let register_stream = |stream: std::net::TcpStream| {
         stream.set_nonblocking(true).and_then(|()| TcpStream::from_std(stream)).ok()
     };
-    Ok(pending.filter_map(register_stream).collect())
+    Ok(pending.filter_map(register_stream))
 }
 
 /// Meanwhile further clients wait in the listen backlog, where they use no file descriptor.
@@ -135,6 +139,18 @@ mod tests {
         let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         std::thread::sleep(Duration::from_millis(200));
         assert!(listener.accept().now_or_never().is_none());
-        assert_eq!(drain_backlog(listener).unwrap().len(), 1);
+        assert_eq!(drain_backlog(listener).unwrap().count(), 1);
+    }
+
+    #[tokio::test]
+    async fn shutdown_leaves_a_connection_in_the_backlog_until_it_is_requested() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _clients = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        let duplicate = tokio::net::TcpListener::from_std(listener.try_clone().unwrap()).unwrap();
+        assert!(drain_backlog(duplicate).unwrap().next().is_some());
+        assert!(listener.accept().is_ok(), "the second connection has left the backlog");
     }
 }
