@@ -23,6 +23,8 @@ const BOUNDING_SAMPLE_COUNT: usize = 4;
 pub(super) struct SampleHistory {
     /// Of one process, by `received_at`.
     samples: VecDeque<PreciseSample>,
+    /// The boot time of the first sample of that process, which may have left `samples`.
+    first_sampled_at: Option<Duration>,
     /// The boot time of the last sample that showed a drift.
     drifted_at: Option<Duration>,
     /// Whether the last sample showed that the wall clocks are not synchronized.
@@ -33,6 +35,9 @@ impl SampleHistory {
     pub fn add_sample(&mut self, sample: PreciseSample, wall_clock_offset: Duration) {
         self.has_wall_clock_offset = wall_clock_offset > sample.round_trip + MAX_WALL_CLOCK_OFFSET;
         self.samples.retain(|old| old.read_at.process_id == sample.read_at.process_id);
+        if self.samples.is_empty() {
+            self.first_sampled_at = Some(sample.received_at);
+        }
         if self.samples.iter().any(|old| old.shows_drift(&sample)) {
             self.drifted_at = Some(sample.received_at);
         }
@@ -41,9 +46,9 @@ impl SampleHistory {
     }
 
     fn has_drift(&self, since: Duration, now: Duration) -> bool {
-        // Only the wall clocks show a drift before the first sample.
-        let is_unsampled = self.samples.front().is_some_and(|first| since < first.received_at);
-        is_unsampled && self.has_wall_clock_offset
+        // The samples show equal rates from this time on. Only the wall clocks show an earlier drift.
+        let equal_rates_since = self.first_sampled_at.max(self.drifted_at);
+        Some(since) < equal_rates_since && self.has_wall_clock_offset
             || self.drifted_at.is_some_and(|time| now < time + MAX_STAMP_SAMPLE_AGE)
     }
 

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -138,6 +138,9 @@ pub(super) struct SubmitTask {
     /// The last leader process for which a stamp assumed equal clock rates.
     #[serde(skip)]
     equal_rate_process_id: Arc<Mutex<Option<u64>>>,
+    /// The attempts that can give the write a position, including those of its reservation.
+    #[serde(skip)]
+    positioning_attempt_count: Arc<AtomicU32>,
 }
 
 impl LeaderRequest for SubmitTask {
@@ -172,6 +175,9 @@ impl LeaderRequest for SubmitTask {
             self.submission.arrival_stamp
         {
             *self.equal_rate_process_id.lock() = Some(time.lower_bound.process_id);
+        }
+        if !self.submission.is_heartbeat {
+            self.positioning_attempt_count.fetch_add(1, Ordering::Relaxed);
         }
         self.submission.is_abandoned = self.is_abandoned(writer);
     }
@@ -244,6 +250,7 @@ impl SubmitTask {
             retry_delay: None,
             first_attempt: Arc::default(),
             equal_rate_process_id: Arc::default(),
+            positioning_attempt_count: Arc::default(),
         })
     }
 
@@ -275,6 +282,14 @@ impl SubmitTask {
         self.last_byte_at.is_some_and(|time| context.clock.has_drift(&view, time))
             && (context.clock.estimate_leader_time(&view))
                 .is_some_and(|time| *self.equal_rate_process_id.lock() == Some(time.process_id))
+    }
+
+    /// Whether an unlisted write that the leader has refused with `error` can take a new position. A
+    /// second attempt might still be in the network, and restore the position of the invalid stamp.
+    fn may_renew_stamp(&self, writer: &Writer, error: &ApiError) -> bool {
+        *error == build_abandoned_error()
+            && self.has_invalid_stamp(writer)
+            && self.positioning_attempt_count.load(Ordering::Relaxed) == 1
     }
 
     /// Awaits `attempt`, and a clock sample that shows any drift until the write's arrival. The two
@@ -351,6 +366,10 @@ impl SubmitTask {
                     return Ok(status);
                 }
                 Err(error) if is_queued => return Err(build_unknown_outcome_error(&error)),
+                Err(error) if self.may_renew_stamp(writer, &error) => {
+                    *self.equal_rate_process_id.lock() = None;
+                    (self.submission.position_token, is_heartbeat) = (None, false);
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -401,10 +420,11 @@ struct Reservation<'a> {
 impl Reservation<'_> {
     /// `task` must have the reservation's request id.
     fn transfer_position(&mut self, task: &mut SubmitTask) {
-        if let Some(SubmitTask { submission, equal_rate_process_id, .. }) = self.task.take() {
-            task.equal_rate_process_id = equal_rate_process_id;
-            task.submission.is_queued = submission.is_queued;
-            task.submission.is_confirmed = submission.is_confirmed;
+        if let Some(reserved) = self.task.take() {
+            task.equal_rate_process_id = reserved.equal_rate_process_id;
+            task.positioning_attempt_count = reserved.positioning_attempt_count;
+            task.submission.is_queued = reserved.submission.is_queued;
+            task.submission.is_confirmed = reserved.submission.is_confirmed;
         }
     }
 }
