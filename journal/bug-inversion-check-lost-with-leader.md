@@ -49,3 +49,8 @@ The simulator counts both kinds, and every other check still applies.
 The second exemption at first covered a tolerated drift too, and any clock error added a tenth of the write's age plus
 100 ms. It now needs a jump of the wall clocks, and the margin is 50 ms. None of seeds 1,000 to 8,499 uses the exemption.
 Test: `detects_reordered_writes_under_drift_on_every_voter`.
+
+An independent model reviewer found that margin too wide: it applied to every pair for the rest of the run. The second
+exemption is now removed. The margin is the actual offset of either write's host from another host, if that is at most
+50 ms, from 2 s before the earlier arrival on. Two writes to one node get none. The `detects_reordered_writes_*` tests in
+`checker/order.rs` replace the one above.

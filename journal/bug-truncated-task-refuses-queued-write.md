@@ -29,3 +29,7 @@ clock drift, a truncated task still counts as a conflict.
 
 **Rolling restarts.** In 86 graceful restarts and 16 transfers at a load average near 100 on 32 cores, 3 of 21,421
 write requests were refused. Each time, a conflicting write that was sent 23 to 165 ms later had been registered.
+
+**Open.** The two cases under "Cost" have the expected failures
+`queued_write_is_not_refused_for_a_task_beyond_the_retention_budget` and
+`new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift`.

@@ -271,7 +271,7 @@ impl FaultInjector {
             }
         }
         if fault == Fault::ClockError {
-            simulation.checker.lock().record_clock_error(index);
+            simulation.checker.lock().has_wall_clock_errors = true;
         }
         Some(())
     }

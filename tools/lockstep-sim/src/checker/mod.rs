@@ -13,6 +13,7 @@
 //! | `storage` | I1 and I6 to I9: what is durable on which disks, and what is deleted |
 //! | this one | I10 to I12: cluster ids, Raft ids and leaders |
 
+mod clock_errors;
 mod order;
 mod reads;
 mod storage;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use lockstep_cluster::Node;
 use lockstep_cluster::consensus::ClusterView;
+use lockstep_runtime::Clock;
 use lockstep_types::{Digest, NodeId};
 pub use storage::has_recovered;
 pub use writes::Write;
@@ -44,10 +46,7 @@ pub struct Checker {
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
     pub fail_task_refusal: Option<String>,
-    /// The hosts with an injected clock error, which never ends.
-    clock_error_hosts: BTreeSet<usize>,
-    /// The hosts whose wall clock has never jumped. A drift is tolerated on every host.
-    continuous_clock_hosts: BTreeSet<usize>,
+    clock_errors: clock_errors::ClockErrorHistory,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,
@@ -77,6 +76,15 @@ impl Checker {
     }
 
     pub fn check_host(&mut self, host: &Host, hosts: &[Host]) {
+        if self.has_wall_clock_errors {
+            let get_time = |host: &Host| host.clock.get_wall_time_micros();
+            let offsets = hosts.iter().map(|other| get_time(host).abs_diff(get_time(other)));
+            self.clock_errors.record_offsets(
+                self.now,
+                host.index,
+                offsets.map(Duration::from_micros),
+            );
+        }
         let observation = self.observations.remove(&host.index);
         let Some((process, node)) = host.process.as_ref().zip(host.get_node()) else { return };
         let mut observation =
@@ -93,11 +101,6 @@ impl Checker {
         if applied.index != observation.applied_index {
             observation.applied_index = applied.index;
             let is_newest = applied.index > self.get_committed_index();
-            self.continuous_clock_hosts = hosts
-                .iter()
-                .filter(|host| !host.clock.has_jumped())
-                .map(|host| host.index)
-                .collect();
             node.read_state(|state| {
                 self.check_task_state(applied, state);
                 if is_newest {
@@ -122,20 +125,6 @@ impl Checker {
         hosts.iter().for_each(storage::check_log_has_no_payload);
         self.counters.insert("tasks", self.get_task_count());
         self.counters.insert("leaders elected", self.leaders_by_term.len() as u64);
-    }
-
-    pub fn record_clock_error(&mut self, host_index: usize) {
-        self.has_wall_clock_errors = true;
-        self.clock_error_hosts.insert(host_index);
-    }
-
-    /// Whether a majority of a current voter set has wrong wall clocks (docs/promises.md).
-    fn has_clock_errors_on_majority(&self) -> bool {
-        self.newest_view.voter_sets.iter().any(|voters| {
-            let hosts = voters.iter().filter_map(|id| self.hosts_by_node_id.get(id));
-            let hosts = hosts.filter(|index| !self.continuous_clock_hosts.contains(index));
-            hosts.filter(|index| self.clock_error_hosts.contains(index)).count() * 2 > voters.len()
-        })
     }
 
     pub fn record_wipe(&mut self, host_index: usize) {

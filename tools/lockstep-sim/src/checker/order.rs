@@ -3,14 +3,10 @@
 //! may be registered under a new request id.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
 
 use super::Checker;
-
-/// The longest round trip without a fault. No message reveals a smaller error of the wall clocks.
-const MAX_UNDETECTABLE_CLOCK_ERROR: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 struct ListedRequest {
@@ -41,15 +37,13 @@ fn is_request_registered(state: &TaskState, request_id: RequestId) -> bool {
 
 /// `state` is the newest so far, and `new_tasks` are those that no earlier state had.
 pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_tasks: &[Task]) {
-    let has_clock_errors_on_majority = checker.has_clock_errors_on_majority();
     let mut exemptions = Vec::new();
     let (history, writes) = (&mut checker.queue, &checker.writes);
     let new_ids = Vec::from_iter(
         new_tasks.iter().map(|task| parse_write_id(task.custom_metadata.as_deref())),
     );
     let (mut passed_count, mut resubmitted_count) = (0, 0);
-    let (now, has_clock_errors) = (checker.now, checker.has_wall_clock_errors);
-    let clock_error = if has_clock_errors { MAX_UNDETECTABLE_CLOCK_ERROR } else { Duration::ZERO };
+    let (now, clock_errors) = (checker.now, &checker.clock_errors);
     for request in history.listed.values_mut() {
         request.is_reservation &= writes.may_have_lost_reservation(request.write_id, now);
     }
@@ -92,7 +86,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             );
             passed_count += usize::from(is_passed);
         }
-        let is_later = |id| writes.precedes_all_attempts(write_id, id, clock_error);
+        let is_later = |id| writes.precedes_all_attempts(write_id, id, clock_errors);
         // A task that was canceled or failed before this registration has no effect to revert.
         let get_task =
             |id| writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
@@ -103,11 +97,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         let is_failed = |id| get_task(id).is_some_and(|task| task.is_failed_by_operator);
         let has_effect = |id| !is_canceled(id) && !is_failed(id);
         if let Some(id) = find_reverted_write(&|id| is_later(id) && has_effect(id)) {
-            assert!(
-                has_clock_errors_on_majority,
-                "R3: write {write_id} follows the conflicting write {id}, which arrived later"
-            );
-            exemptions.push("inversions under clock errors on a majority");
+            panic!("R3: write {write_id} follows the conflicting write {id}, which arrived later");
         } else if find_reverted_write(&|id| is_later(id) && is_failed(id)).is_some() {
             exemptions.push("inversions with a task that an operator failed");
         } else if find_reverted_write(&is_later).is_some() {
@@ -135,6 +125,8 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use lockstep_cluster::TaskRequest;
     use lockstep_tasks::{Command, LogPosition, QueuedWrite, RegisterTask, Reply, TaskOperation};
     use lockstep_types::IndexOperation;
@@ -152,12 +144,16 @@ mod tests {
 
     /// Write 1 conflicts with write 0, and arrives `conflict_delay_millis` after it.
     fn create_checker(conflict_delay_millis: u64) -> Checker {
+        create_checker_with_hosts(conflict_delay_millis, [0, 1])
+    }
+
+    fn create_checker_with_hosts(conflict_delay_millis: u64, host_indexes: [usize; 2]) -> Checker {
         let mut checker = Checker::default();
-        for millis in [0, conflict_delay_millis] {
+        for (millis, host_index) in [0, conflict_delay_millis].into_iter().zip(host_indexes) {
             let write = Write::new(TaskRequest::new(create_operation()), Some(BODY.into()));
             let write_id = checker.writes.add_write(|_| write);
             checker.now = Duration::from_millis(millis);
-            checker.record_arrival(write_id);
+            checker.record_arrival(write_id, host_index);
         }
         checker
     }
@@ -230,18 +226,15 @@ mod tests {
         assert_eq!(checker.counters["closed reservations resubmitted"], 1);
     }
 
-    /// Registers two writes in reverse order while `clock_error_count` of 3 voters have wrong clocks.
-    fn check_reordered_writes(clock_error_count: usize) {
-        let mut checker = create_checker(26);
-        checker.clock_error_hosts.extend(0..clock_error_count);
-        register_in_reverse_order(checker);
-    }
-
-    fn register_in_reverse_order(mut checker: Checker) {
+    /// Registers two writes in reverse order. The wall clocks of hosts 0 and 1 differ by `offset_millis`.
+    fn check_reordered_writes(host_indexes: [usize; 2], delay_millis: u64, offset_millis: u64) {
+        let mut checker = create_checker_with_hosts(delay_millis, host_indexes);
+        checker.has_wall_clock_errors = true;
+        for host_index in [0, 1] {
+            let offsets = std::iter::once(Duration::from_millis(offset_millis));
+            checker.clock_errors.record_offsets(checker.now, host_index, offsets);
+        }
         let mut state = TaskState::default();
-        checker.hosts_by_node_id = BTreeMap::from([(0, 0), (1, 1), (2, 2)]);
-        let view = std::sync::Arc::get_mut(&mut checker.newest_view).unwrap();
-        view.voter_sets = [(0..3).collect()].into();
         for (index, write_id) in [(1, 1), (2, 0)] {
             let position = LogPosition { term: 1, index };
             state.apply(position, build_registration(write_id, index.into()));
@@ -252,27 +245,36 @@ mod tests {
     #[test]
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
     fn detects_reordered_writes_that_were_never_listed() {
-        check_reordered_writes(0);
+        check_reordered_writes([0, 1], 26, 0);
     }
 
     #[test]
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_under_clock_errors_on_a_minority() {
-        check_reordered_writes(1);
+    fn detects_reordered_writes_under_a_clock_error_above_the_round_trip() {
+        check_reordered_writes([0, 1], 26, 51);
     }
 
     #[test]
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_under_drift_on_every_voter() {
-        let mut checker = create_checker(76);
-        (0..3).for_each(|index| checker.record_clock_error(index));
-        checker.continuous_clock_hosts.extend(0..3);
-        register_in_reverse_order(checker);
+    fn detects_reordered_writes_to_one_node_under_a_clock_error() {
+        check_reordered_writes([0, 0], 26, 20);
     }
 
     #[test]
-    fn accepts_reordered_writes_under_clock_errors_on_a_majority() {
-        check_reordered_writes(2);
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_to_nodes_without_a_clock_error() {
+        check_reordered_writes([2, 3], 26, 20);
+    }
+
+    #[test]
+    #[should_panic(expected = "write 0 follows the conflicting write 1")]
+    fn detects_reordered_writes_that_are_further_apart_than_the_clock_error() {
+        check_reordered_writes([0, 1], 46, 20);
+    }
+
+    #[test]
+    fn accepts_reordered_writes_within_an_undetectable_clock_error() {
+        check_reordered_writes([0, 1], 45, 20);
     }
 
     #[test]

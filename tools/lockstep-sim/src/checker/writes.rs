@@ -1,5 +1,6 @@
 //! What clients sent and were told (P1, P4). A task names its write in `customMetadata`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use lockstep_tasks::{Task, TaskOperation, TaskSummary};
 use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
 
 use super::Checker;
+use super::clock_errors::ClockErrorHistory;
 use super::tasks::ExpectedTask;
 use crate::engine::{compute_hash, parse_document_id};
 use crate::environment::SeededRandom;
@@ -32,6 +34,8 @@ pub struct Write {
     arrived_at: Option<Duration>,
     /// The same for the last attempt.
     last_arrived_at: Option<Duration>,
+    /// The hosts at which an attempt has arrived.
+    host_indexes: BTreeSet<usize>,
     /// When a node had processed the body. Scenarios do not record it.
     processed_at: Option<Duration>,
 }
@@ -47,6 +51,7 @@ impl Write {
             registered_uid: None,
             arrived_at: None,
             last_arrived_at: None,
+            host_indexes: BTreeSet::new(),
             processed_at: None,
         }
     }
@@ -100,16 +105,21 @@ impl WriteHistory {
     }
 
     /// Whether every attempt of `other_id` arrived over [`MAX_CONCURRENT_INTERVAL`] after every attempt
-    /// of `write_id`. `clock_error` is a further margin.
+    /// of `write_id`. `clock_errors` gives a further margin.
     pub(super) fn precedes_all_attempts(
         &self,
         write_id: usize,
         other_id: usize,
-        clock_error: Duration,
+        clock_errors: &ClockErrorHistory,
     ) -> bool {
-        let times = self.writes[write_id].last_arrived_at.zip(self.writes[other_id].arrived_at);
-        times.is_some_and(|(time, other_time)| {
-            other_time > time + MAX_CONCURRENT_INTERVAL + clock_error
+        let (write, other) = (&self.writes[write_id], &self.writes[other_id]);
+        write.last_arrived_at.zip(other.arrived_at).is_some_and(|(time, other_time)| {
+            let excess = other_time.saturating_sub(time + MAX_CONCURRENT_INTERVAL);
+            let since = write.arrived_at.unwrap_or(time);
+            !excess.is_zero()
+                && excess
+                    > clock_errors
+                        .get_max_error(&(&write.host_indexes | &other.host_indexes), since)
         })
     }
 
@@ -184,10 +194,11 @@ impl WriteHistory {
 }
 
 impl Checker {
-    pub fn record_arrival(&mut self, write_id: usize) {
+    pub fn record_arrival(&mut self, write_id: usize, host_index: usize) {
         let write = &mut self.writes.writes[write_id];
         write.arrived_at.get_or_insert(self.now);
         write.last_arrived_at = Some(self.now);
+        write.host_indexes.insert(host_index);
         tracing::debug!(write_id, "write arrives");
     }
 

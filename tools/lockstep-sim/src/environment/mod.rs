@@ -64,7 +64,6 @@ struct ClockState {
     /// The relative error of the clock's rate.
     drift: f64,
     wall_offset_micros: i64,
-    has_jumped: bool,
 }
 
 impl SimulatedClock {
@@ -75,13 +74,7 @@ impl SimulatedClock {
 
     pub fn set_error(&self, drift: f64, wall_offset_micros: i64) {
         let state = &mut *self.0.lock();
-        state.has_jumped |= state.wall_offset_micros != wall_offset_micros;
         (state.drift, state.wall_offset_micros) = (drift, wall_offset_micros);
-    }
-
-    /// Whether [`Self::set_error`] has ever changed the wall time.
-    pub fn has_jumped(&self) -> bool {
-        self.0.lock().has_jumped
     }
 
     /// Restarts the boot time, as a reboot does, and keeps the wall time.

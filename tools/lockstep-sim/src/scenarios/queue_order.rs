@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
 
 /// Nearly the tolerated difference between the rates of two clocks.
-const CLOCK_DRIFT: f64 = 0.09;
+pub(super) const CLOCK_DRIFT: f64 = 0.09;
 
 impl Simulation {
     pub(super) fn change_leader(&mut self, leader: usize, target: usize) {
@@ -47,7 +47,7 @@ impl Simulation {
         self.run_request(submitter, request, SMALL_BYTES)
     }
 
-    fn set_clock_drift(&mut self, index: usize, drift: f64) {
+    pub(super) fn set_clock_drift(&mut self, index: usize, drift: f64) {
         self.checker.lock().has_wall_clock_errors = true;
         self.hosts[index].clock.set_error(drift, 0);
     }
@@ -368,6 +368,24 @@ fn pipelined_request_does_not_postdate_a_write_in_a_briefly_stalled_node() {
     });
 }
 
+/// The earlier write arrives when the first stall begins, and a pipelined request when the second ends.
+#[test]
+fn pipelined_request_does_not_postdate_a_write_across_two_stalls() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(1000);
+        simulation.pause_host(followers[0], 300);
+        simulation.run_for_millis(100);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(210);
+        simulation.pause_host(followers[0], 300);
+        let mut request = create_request();
+        request.client.connection = Some(Arc::new(PipelinedConnection));
+        let earlier = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+        let uids = [earlier, later].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(uids, [Err(ErrorCode::NoQuorum), Ok(1)]);
+    });
+}
+
 /// The earlier write cannot pass the held one, which has no arrival time.
 #[test]
 fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
@@ -435,7 +453,7 @@ fn delayed_write_follows_a_later_one_only_after_an_operator_has_failed_it() {
             let request = TaskRequest::new(TaskOperation::Index(operation));
             let mut checker = simulation.checker.lock();
             let write_id = checker.writes.add_write(|_| Write::new(request.clone(), None));
-            checker.record_arrival(write_id);
+            checker.record_arrival(write_id, followers[0]);
             (TaskRequest { custom_metadata: Some(write_id.to_string()), ..request }, simulation.now)
         });
         let run_write = |simulation: &mut Simulation,

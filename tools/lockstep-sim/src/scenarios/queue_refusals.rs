@@ -7,7 +7,8 @@ use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{Response, SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, run_scenario};
+use super::queue_order::CLOCK_DRIFT;
+use super::{HOST_COUNT, LEASE_DURATION, run_scenario};
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
 
@@ -130,5 +131,92 @@ fn queued_duplicate_gets_the_task_of_a_concurrent_request_with_its_key() {
             assert_eq!(simulation.wait_for_uid(&duplicate), Ok(uid));
             simulation.run_for_millis(1000);
         }
+    });
+}
+
+#[test]
+fn new_leader_refuses_no_old_queued_write_under_constant_clock_offsets() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.checker.lock().has_wall_clock_errors = true;
+        for host in &simulation.hosts {
+            host.clock.set_error(0.0, 100_000 * host.index as i64);
+        }
+        let mut writes = vec![simulation.queue_feed(followers[0], 30)];
+        for index in [followers[0], leader, followers[1]].repeat(2) {
+            writes.push(simulation.send_request(index, create_request(), 1, SMALL_BYTES));
+            simulation.run_for_millis(500);
+        }
+        simulation.run_for_millis(40_000);
+        assert!(writes[0].get().is_none(), "the feed has not waited");
+        simulation.change_leader(leader, followers[1]);
+        for (uid, write) in (1..).zip(&writes) {
+            assert_eq!(simulation.wait_for_uid(write), Ok(uid));
+        }
+    });
+}
+
+/// Sends writes of distinct documents, each `AGE_MILLIS` old, while the leader's clock begins to drift.
+fn assert_new_drift_refuses_no_write<const AGE_MILLIS: u64>() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        simulation.set_clock_drift(leader, CLOCK_DRIFT);
+        let writes = Vec::from_iter((1..=100).map(|document_id| {
+            simulation.run_for_millis(10);
+            let mut request = create_request();
+            request.client.request_age = Duration::from_millis(AGE_MILLIS);
+            simulation.send_request(followers[0], request, document_id, SMALL_BYTES)
+        }));
+        for write in &writes {
+            simulation.wait_for_uid(write).expect("a write without a conflict is refused");
+        }
+    });
+}
+
+#[test]
+fn new_drift_refuses_no_unlisted_write() {
+    assert_new_drift_refuses_no_write::<0>();
+}
+
+/// A known issue. A write of this age is listed before it is confirmed.
+#[test]
+#[should_panic(expected = "a write without a conflict is refused")]
+fn new_drift_refuses_no_listed_write() {
+    assert_new_drift_refuses_no_write::<250>();
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a truncated task counts as a conflict")]
+fn queued_write_is_not_refused_for_a_task_beyond_the_retention_budget() {
+    run_scenario(|simulation, _, _| {
+        simulation.restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
+        let leader = simulation.find_leader().unwrap();
+        let [submitter, holder] = [1, 2].map(|offset| (leader + offset) % HOST_COUNT);
+        simulation.run_for_millis(5000);
+        let arrived_at = simulation.now - Duration::from_millis(300);
+        simulation.register_document(leader, 2);
+        simulation.pause_host(submitter, 100);
+        let write = simulation.send_delayed_write(submitter, arrived_at);
+        let held = simulation.hold_deletion(holder);
+        simulation.run_for_millis(40_000);
+        assert!(write.get().is_none(), "the write has not waited");
+        drop(held);
+        simulation.wait_for_uid(&write).expect("a truncated task counts as a conflict");
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a truncated task counts as a conflict")]
+fn new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.set_clock_drift(followers[0], CLOCK_DRIFT);
+        simulation.run_for_millis(3000);
+        simulation.register_document(leader, 2);
+        let feed = simulation.queue_feed(followers[0], 20);
+        simulation.run_for_millis(35_000);
+        assert!(feed.get().is_none(), "the feed has not waited");
+        simulation.change_leader(leader, followers[1]);
+        simulation.wait_for_uid(&feed).expect("a truncated task counts as a conflict");
     });
 }
