@@ -13,3 +13,6 @@ limit, and stopped at the first error.
 **Test.** `shutdown_leaves_a_connection_in_the_backlog_until_it_is_requested`.
 
 **Cost.** At the connection limit, the listener stays open until the backlog is empty or 4,096 connections are accepted.
+
+About 440 of those clients still get no response, as they do without SIGTERM: at the connection limit, a node evicts a
+connection that has sent no complete request head for 100 ms. With complete heads, all 1,500 get 200 or 429.
