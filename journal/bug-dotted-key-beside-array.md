@@ -16,6 +16,7 @@ A facet now counts a document once if it has a value in several element columns.
 **Tests.** `element_properties` and `version_2_filters`.
 
 **Cost.** Such keys are stored again. Within them, further dotted keys beside an array form an element only
-if the array's path has at most three names, because each level can double the size.
+if the array's path has at most three names, because each level can double the size. That remains open,
+and `dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array` is expected to fail.
 
 **Rejected.** Ignoring the dotted keys beside an array would show whether an excluded attribute is an array.

@@ -6,15 +6,17 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::HeaderName;
 use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
-use lockstep_types::ErrorCode;
+use lockstep_index::columns::run_without_waiting;
+use lockstep_types::{ApiError, ErrorCode};
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::forwarded;
 use crate::Api;
-use crate::admission::wait_until_deadline;
+use crate::admission::{SearchPermit, wait_until_deadline};
 use crate::auth::Access;
 use crate::request::body::JSON_CONTENT_TYPE;
-use crate::request::{ReadContext, ReadFunction, Request};
+use crate::request::{ReadContext, ReadFunction, ReadParser, Request};
 use crate::response::{
     ApiResult, Response, build_error_response, build_response, set_node_header, set_stale_header,
 };
@@ -22,15 +24,48 @@ use crate::response::{
 static LAST_APPLIED_HEADER: HeaderName = HeaderName::from_static("lockstep-last-applied-task-uid");
 static STALENESS_HEADER: HeaderName = HeaderName::from_static("lockstep-staleness-ms");
 
+const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 pub(super) struct HttpRead<'a> {
     pub api: &'a Api,
     pub request: &'a mut Request,
     /// An error if this node has refused the credential, and a lease holder may still accept it.
     pub access: ApiResult<Access>,
     pub body: Bytes,
+    pub parse: ReadParser,
+    /// If it is `None`, the request is parsed again.
     pub execute: Option<ReadFunction>,
     /// How long a large read may wait for the parse budget and for admission together.
     pub wait_timeout: Duration,
+}
+
+/// Returns the permits of the parse budget, if the read is large, and that of admission.
+fn acquire_permits<'a>(
+    api: &'a Api,
+    request: &'a Request,
+    body_bytes: usize,
+    timeout: Duration,
+    has_waited: bool,
+) -> impl Future<Output = ApiResult<(Option<Vec<SemaphorePermit<'a>>>, SearchPermit<'a>)>> + Send {
+    let admission = request.acquire_search_permit(api, has_waited);
+    let (sender, deadline) = (request.credential.get_sender(), Instant::now() + timeout);
+    let parse_permit =
+        api.parse_budget.acquire_read_permit(sender, &request.head, body_bytes, deadline);
+    async move {
+        let parse_permit = parse_permit.await?;
+        let permit = match parse_permit {
+            Some(_) => wait_until_deadline(admission, deadline).await??,
+            None => admission.await?,
+        };
+        Ok((parse_permit, permit))
+    }
+}
+
+fn refuse_admission(error: ApiError) -> LocalOutcome<Response> {
+    match error.code {
+        ErrorCode::TooManySearchRequests => LocalOutcome::Overloaded(error),
+        _ => LocalOutcome::Answered(build_error_response(error)),
+    }
 }
 
 impl ReadExecutor for HttpRead<'_> {
@@ -41,7 +76,7 @@ impl ReadExecutor for HttpRead<'_> {
     }
 
     async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Response> {
-        let Self { api, request, access, body, execute, wait_timeout } = self;
+        let Self { api, request, access, body, parse, execute, wait_timeout } = self;
         // The keys may have become current while the read waited.
         if access.is_err() {
             *access = request.authorize(api);
@@ -50,44 +85,44 @@ impl ReadExecutor for HttpRead<'_> {
             Ok(access) => &*access,
             Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
         };
-        let admission = request.acquire_search_permit(api, gate.has_waited());
-        let acquire_permits = async {
-            let (sender, deadline) =
-                (request.credential.get_sender(), Instant::now() + *wait_timeout);
-            let parse_permit = api
-                .parse_budget
-                .acquire_read_permit(sender, &request.head, body.len(), deadline)
-                .await?;
-            let permit = match parse_permit {
-                Some(_) => wait_until_deadline(admission, deadline).await??,
-                None => admission.await?,
+        let mut permits =
+            match acquire_permits(api, request, body.len(), *wait_timeout, gate.has_waited()).await
+            {
+                Ok(permits) => permits,
+                Err(error) => return refuse_admission(error),
             };
-            ApiResult::Ok((parse_permit, permit))
-        };
-        let permits = match acquire_permits.await {
-            Ok(permits) => permits,
-            Err(error) if error.code == ErrorCode::TooManySearchRequests => {
-                return LocalOutcome::Overloaded(error);
-            }
-            Err(error) => return LocalOutcome::Answered(build_error_response(error)),
-        };
         let Some(version) = api.engine.get_version() else { return LocalOutcome::Unsuitable };
         let (freshness, result) = match gate.check_version(version.position) {
             VersionCheck::Unsuitable => return LocalOutcome::Unsuitable,
             VersionCheck::Refused(freshness, error) => (freshness, Err(error)),
-            VersionCheck::Accepted(freshness) => {
-                let execute = execute.take().expect("a read is executed at most once on a node");
-                let context = ReadContext { api, request, access, version: &version, freshness };
+            VersionCheck::Accepted(freshness) => loop {
                 let run = || {
+                    let context =
+                        ReadContext { api, request, access, version: &version, freshness };
                     lockstep_search::limit_rendering_memory(&api.config.memory_budget, || {
-                        execute(&context)
+                        match execute.take() {
+                            Some(execute) => execute(&context),
+                            None => (parse(request, body)?.execute)(&context),
+                        }
                     })
                 };
-                match api.engine.run_checked_read(run) {
-                    Ok(result) => (freshness, result),
+                let build = match api.engine.run_checked_read(|| run_without_waiting(run)) {
+                    Ok(Ok(result)) => break (freshness, result),
+                    Ok(Err(build)) => build,
                     Err(error) => return LocalOutcome::Failed(error),
+                };
+                // The read keeps `version`, which needs only a finite number of builds.
+                drop(permits);
+                while !build.is_finished() {
+                    tokio::time::sleep(BUILD_POLL_INTERVAL).await;
                 }
-            }
+                request.work.reset_budget();
+                permits = match acquire_permits(api, request, body.len(), *wait_timeout, true).await
+                {
+                    Ok(permits) => permits,
+                    Err(error) => return refuse_admission(error),
+                };
+            },
         };
         drop(permits);
 

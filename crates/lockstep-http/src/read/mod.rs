@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::Api;
 use crate::admission::MAX_WAIT_DURATION;
 use crate::config::MAX_REQUEST_BODY_BYTES;
-use crate::request::{ReadContext, ReadParser, ReadPlan, Request};
+use crate::request::{ReadParser, ReadPlan, Request};
 use crate::response::ApiResult;
 
 /// The plan of a larger request is dropped while the read waits, and parsed again to execute it. A
@@ -73,15 +73,8 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     // `--max-connections` bounds these bytes, so indexing never makes a search fail.
     let _reservation =
         is_large.then(|| api.config.memory_budget.force_reserve(request_bytes as u64));
-    let execute = if is_large {
-        drop(execute);
-        let body = body.clone();
-        Box::new(move |context: &ReadContext| (parse(context.request, &body)?.execute)(context))
-    } else {
-        execute
-    };
-    let mut read =
-        local::HttpRead { api, request, access, body, execute: Some(execute), wait_timeout };
+    let execute = Some(execute).filter(|_| !is_large);
+    let mut read = local::HttpRead { api, request, access, body, parse, execute, wait_timeout };
     match terms {
         None => replica.reads.serve_read(&mut read, options).await,
         Some(terms) => {

@@ -4,9 +4,10 @@ use std::borrow::Cow;
 
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
-use lockstep_index::filter::parse_deletion_filter;
+use lockstep_index::filter::{check_version_2_deletion, parse_deletion_filter};
 use lockstep_index::{CharsetDecoder, validate_version};
 use lockstep_parameters::{Fields, Parameters};
+use lockstep_runtime::Priority;
 use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, FullFeed, IndexOperation, WriteMethod};
@@ -133,6 +134,22 @@ fn check_deletion_filter(filter: &Value, access: &Access) -> ApiResult<()> {
     access.get_excluded_attributes().check_filter(&filter, ErrorCode::InvalidDocumentFilter)
 }
 
+/// Before cluster version 3, refuses a `filter` that would delete more than a search on this node shows.
+async fn check_deletion_scope(api: &Api, index_uid: &str, filter: Value) -> ApiResult<()> {
+    if api.node.read_state(|state| state.cluster_version()) >= 3
+        || !parse_deletion_filter(&filter)?.differs_in_version_2()
+    {
+        return Ok(());
+    }
+    let engine = api.engine.clone();
+    let index = engine.get_version().and_then(|version| version.get_index(index_uid).ok().cloned());
+    let Some(index) = index else { return Ok(()) };
+    let check = move || engine.run_checked_read(|| check_version_2_deletion(&index, &filter));
+    api.node.runtime().run_blocking(Priority::Foreground, check).await.map_err(|error| {
+        api_error!(ErrorCode::Internal, "This node cannot evaluate `filter`: {error}")
+    })?
+}
+
 fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullFeed>> {
     let query = &request.query;
     let deletes_missing = query.read::<bool>("deleteMissing", ErrorCode::InvalidDeleteMissing)?;
@@ -180,6 +197,10 @@ pub(super) async fn write_documents(
     });
     let skip_creation = request.query.read("skipCreation", ErrorCode::InvalidSkipCreation)?;
     let is_update = request.head.method == Method::PUT;
+    let full_feed = parse_full_feed(request, access)?;
+    if let Some(filter) = full_feed.as_ref().and_then(|feed| feed.filter.as_deref()) {
+        check_deletion_scope(api, &request.index_uid, filter.into()).await?;
+    }
     let operation = IndexOperation::WriteDocuments {
         index_uid: request.index_uid.clone(),
         method: if is_update { WriteMethod::Update } else { WriteMethod::Replace },
@@ -187,7 +208,7 @@ pub(super) async fn write_documents(
         primary_key: request.query.get_text("primaryKey").map(str::to_owned),
         skip_creation: skip_creation.unwrap_or(false),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
-        full_feed: parse_full_feed(request, access)?,
+        full_feed,
         version: parse_version_parameter(request)?,
     };
     submit_documents(api, request, operation, format, api.config.max_payload_bytes).await
@@ -220,6 +241,7 @@ pub(super) async fn delete_by_filter(
     let filter_json = filter.to_string();
     let permit = api.parse_budget.acquire_permit(&request.head, filter_json.len()).await;
     check_deletion_filter(&filter, access)?;
+    check_deletion_scope(api, &request.index_uid, filter).await?;
     drop(permit);
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),

@@ -21,8 +21,8 @@ impl From<&Settings> for TokenizerOptions {
 }
 
 impl SettingsPatch {
-    /// Fails if the patch adds a synonym without a word, which could never match. A stop word is a
-    /// word. `settings` are those that the patch will be applied to.
+    /// Fails if the patch adds a synonym without a word, which could never match. `settings`
+    /// are those that the patch will be applied to.
     pub fn check_synonyms(&self, settings: &Settings) -> Result<(), ApiError> {
         if self.to_json().get("synonyms").is_none() {
             return Ok(());
@@ -32,8 +32,9 @@ impl SettingsPatch {
         let tokenizer = Tokenizer::new(&TokenizerOptions::from(&settings));
         SynonymMap::find_unmatchable(&tokenizer, &settings.synonyms, stored).map_or(Ok(()), |text| {
             let message = format!(
-                "Invalid value at `.synonyms`: `{text:.100}` has no searchable word. Remove it, or \
-                 add its characters to `nonSeparatorTokens` or `dictionary`."
+                "Invalid value at `.synonyms`: `{text:.100}` has no searchable word. Remove it, \
+                 remove its words from `stopWords`, or add its characters to `nonSeparatorTokens` \
+                 or `dictionary`."
             );
             Err(ApiError::new(ErrorCode::InvalidSettingsSynonyms, message))
         })

@@ -60,20 +60,22 @@ impl SynonymMap {
         map
     }
 
-    /// Returns a key or an alternative of `synonyms` that has no word and is not in `stored`.
+    /// Returns a key or an alternative that `synonyms` adds to `stored` and that can never match.
+    /// Stop words suffice for a key, which is matched in the query, but not for an alternative.
     pub fn find_unmatchable<'a>(
         tokenizer: &Tokenizer,
         synonyms: &'a BTreeMap<String, Vec<String>>,
         stored: &'a BTreeMap<String, Vec<String>>,
     ) -> Option<&'a String> {
-        let [texts, stored] = [synonyms, stored].map(|map| {
-            map.iter().flat_map(|(source, targets)| [source].into_iter().chain(targets))
-        });
-        let (stored, mut tokens) = (foldhash::HashSet::from_iter(stored), TokenList::default());
-        texts.filter(|text| !stored.contains(text)).find(|text| {
-            tokenizer.tokenize(text, &mut tokens);
-            tokens.iter().all(|token| token.kind != TokenKind::StopWord)
-                && Phrase::from_tokens(tokens.iter()).words.is_empty()
+        let has_no_word = |text: &str| parse_phrase(tokenizer, text).words.is_empty();
+        let mut tokens = TokenList::default();
+        synonyms.iter().find_map(|(source, targets)| {
+            tokenizer.tokenize(source, &mut tokens);
+            if tokens.iter().next().is_none() && !stored.contains_key(source) {
+                return Some(source);
+            }
+            let stored = foldhash::HashSet::from_iter(stored.get(source).into_iter().flatten());
+            targets.iter().find(|target| !stored.contains(target) && has_no_word(target))
         })
     }
 

@@ -13,7 +13,7 @@ use crate::columns::layout::{
     FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE, format_dotted_keys_path,
 };
 use crate::columns::*;
-use crate::{SegmentView, iterate_parent_paths, strip_parent_path};
+use crate::{SegmentView, get_top_level_name, iterate_parent_paths, strip_parent_path};
 
 /// `'a` is the lifetime of the segment, and `'w` that of the request.
 #[derive(Clone, Copy)]
@@ -34,11 +34,14 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         self.work.is_some_and(|work| work.check_cancellation().is_err())
     }
 
-    /// Returns a binder whose columns are exact for the element conditions in `expression`.
-    fn apply_corrections(self, expression: &Expression) -> Self {
+    /// Returns a binder whose columns are exact for the element conditions in `expression` that
+    /// have the top-level name of `path`.
+    fn apply_corrections(self, expression: &Expression, path: &str) -> Self {
+        let name = get_top_level_name(path);
         let scope = self.scope.apply_corrections(|segment| {
             expression.has_matching_elements(&|path, inner| {
-                SectionCorrections::is_required(segment, path, inner.matches_empty_object())
+                get_top_level_name(path) == name
+                    && SectionCorrections::is_required(segment, path, inner.matches_empty_object())
             })
         });
         Self { scope, ..self }
@@ -70,8 +73,11 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                 }
             }
             Expression::Elements { path, inner, has_version_2_rules } => {
-                let binder =
-                    if *has_version_2_rules { self } else { self.apply_corrections(expression) };
+                let binder = if *has_version_2_rules {
+                    self
+                } else {
+                    self.apply_corrections(expression, path)
+                };
                 let arrays = binder.bind_arrays(expression).into_iter();
                 let mut operands = Vec::from_iter(arrays.map(|(_, field, codes)| {
                     Node::new(expression, self.create_leaf(field, codes, None))
@@ -179,7 +185,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     /// Opens the field at `path`, restricted to the elements that satisfy an element condition of
     /// `filter` on an object that holds it, if there is one.
     pub fn open_restricted_field(self, filter: &'w Expression, path: &str) -> FieldView<'a> {
-        let binder = self.apply_corrections(filter);
+        let binder = self.apply_corrections(filter, path);
         let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
         while let Some(expression) = pending.pop() {
             match expression {

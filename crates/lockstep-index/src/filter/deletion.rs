@@ -42,6 +42,29 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
     Ok(check_deletion_filter(index, json)?.evaluate(index))
 }
 
+/// Fails if a task of cluster version 2 with the filter `json` would select documents of `index` that
+/// a search excludes. Other errors of the filter are left to the task.
+pub fn check_version_2_deletion(index: &IndexView, json: &Value) -> Result<(), ApiError> {
+    let Some(filter) = check_deletion_filter(index, json).ok().filter(Filter::differs_in_version_2)
+    else {
+        return Ok(());
+    };
+    let mut task_filter = filter.clone();
+    task_filter.apply_version_2_rules();
+    let selections = task_filter.evaluate(index).into_iter().zip(filter.evaluate(index));
+    match selections.map(|(selected, matched)| selected.andnot_cardinality(&matched)).sum::<u64>() {
+        0 => Ok(()),
+        document_count => {
+            let message = format!(
+                "In cluster version 2, a deletion with this `filter` selects {document_count} \
+                 document(s) that a search with it excludes. Upgrade every node and wait for \
+                 cluster version 3, or delete the documents by id."
+            );
+            Err(ApiError::new(ERROR_CODE, message))
+        }
+    }
+}
+
 impl Filter {
     /// Makes the filter match what it does in a task of cluster version 2.
     pub(crate) fn apply_version_2_rules(&mut self) {
@@ -61,8 +84,8 @@ impl Filter {
         }
     }
 
-    /// Whether [`Self::apply_version_2_rules`] changes a condition.
-    pub(crate) fn differs_in_version_2(&self) -> bool {
+    /// Whether `apply_version_2_rules` changes a condition.
+    pub fn differs_in_version_2(&self) -> bool {
         let mut differs = self.0.has_matching_elements(&|_, _| true);
         let _ = self.0.visit_conditions(&mut |_, condition| {
             differs |= condition.clone().apply_version_2_rules();

@@ -22,7 +22,10 @@ use serde_json::Value;
 use self::bind::Binder;
 pub use self::budget::WorkScale;
 use self::condition::Condition;
-pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
+pub use self::deletion::{
+    check_deletion_filter, check_version_2_deletion, evaluate_deletion_filter,
+    parse_deletion_filter,
+};
 pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
 pub use self::plan::select_matches;
 use crate::columns::FieldView;

@@ -127,7 +127,7 @@ fn stored_settings_with_an_unmatchable_synonym_are_a_valid_patch() {
     let default = Settings::default();
     let stop_word =
         parse_patch(json!({"synonyms": {"for": ["fits"], "fits": ["for"]}, "stopWords": ["for"]}));
-    assert_eq!(stop_word.check_synonyms(&default), Ok(()));
+    assert_eq!(stop_word.check_synonyms(&stop_word.apply_to(&default).unwrap()), Ok(()));
 
     let symbol = parse_patch(json!({"synonyms": {"plus": ["+"]}}));
     let stored = symbol.apply_to(&default).unwrap();
@@ -135,4 +135,18 @@ fn stored_settings_with_an_unmatchable_synonym_are_a_valid_patch() {
     assert!(
         parse_patch(json!({"synonyms": {"plus": ["+", "&"]}})).check_synonyms(&stored).is_err()
     );
+}
+
+#[test]
+fn a_stop_word_is_refused_as_a_new_alternative_and_accepted_as_a_key() {
+    let stored = json!({"stopWords": ["at", "in"], "synonyms": {"at": ["gear"], "auto": ["at"]}});
+    let stored = apply_patch(&Settings::default(), stored).unwrap();
+    for (synonyms, is_valid) in [
+        (json!({"inch": ["in"]}), false),
+        (json!({"automatic": ["at"]}), false),
+        (json!({"in": ["inch"], "auto": ["at", "at gear"]}), true),
+    ] {
+        let patch = SettingsPatch::from_json(json!({"synonyms": synonyms})).unwrap();
+        assert_eq!(patch.check_synonyms(&stored).is_ok(), is_valid, "{synonyms}");
+    }
 }

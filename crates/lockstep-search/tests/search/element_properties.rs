@@ -102,10 +102,10 @@ fn is_element(value: &Value) -> bool {
     value.as_object().is_some_and(|object| !object.is_empty())
 }
 
-/// Whether the member `key` of a flattened object has an array or an object at `path`.
+/// Whether the member `key` of a flattened object has an array, an object or `null` at `path`.
 fn has_container(key: &str, value: &Value, path: &str) -> bool {
     match strip_parent_path(path, key) {
-        None => key == path && (value.is_array() || value.is_object()),
+        None => key == path && (value.is_array() || value.is_object() || value.is_null()),
         Some(path) => flatten_objects(value).iter().any(|(key, value)| {
             strip_parent_path(key, path).is_some() || has_container(key, value, path)
         }),
@@ -145,10 +145,11 @@ fn generate_object(random: &mut Random, depth: usize) -> Value {
 }
 
 fn generate_container(random: &mut Random, depth: usize) -> Value {
-    match random.sample_below(12) {
+    match random.sample_below(13) {
         0 => json!(7),
         1 => json!([7]),
-        2..6 => generate_object(random, depth),
+        2 => Value::Null,
+        3..7 => generate_object(random, depth),
         _ => (0..random.sample_below(4)).map(|_| generate_object(random, depth)).collect(),
     }
 }
@@ -274,5 +275,34 @@ fn an_older_version_of_an_upgraded_index_is_exact_after_a_newer_one_was_read() {
     for (index, expected) in [(1, 49_999), (0, 50_000), (1, 49_999)] {
         let matches = filter.evaluate(versions[index].get_index(INDEX_UID).unwrap());
         assert_eq!(matches.iter().map(|it| it.cardinality()).sum::<u64>(), expected);
+    }
+}
+
+fn matches_document(engine_version: u32, mut document: Value, filter: &str) -> bool {
+    document["id"] = json!(1);
+    let settings = json!({"filterableAttributes": ["a"]});
+    let engine = TestEngine::with_engine_version(engine_version, settings, json!([document]));
+    get_ids(&engine.run_search(json!({"filter": filter})).unwrap()["hits"]) == [1]
+}
+
+#[test]
+fn dotted_keys_beside_null_match_as_beside_an_empty_array() {
+    for (engine_version, value) in iproduct!([2, ENGINE_VERSION], [json!([]), Value::Null]) {
+        let document = json!({"a": value, "a.count": 0});
+        assert!(matches_document(engine_version, document.clone(), "a.{count = 0}"));
+        assert!(!matches_document(engine_version, document, "a.{make != Ford}"), "{value}");
+    }
+}
+
+/// A known issue: see `journal/bug-dotted-key-beside-array.md`.
+#[test]
+#[should_panic(expected = "no element at a.b.c.d")]
+fn dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array() {
+    for path in ["a.b.c", "a.b.c.d"] {
+        let document = json!({"a": [{"x": 1}], path: [{"x": 1}], format!("{path}.count"): 1});
+        let filter = format!("{path}.{{count = 1}}");
+        let nested_filter = format!("a.{{{}}}", &filter[2..]);
+        assert!(matches_document(ENGINE_VERSION, document.clone(), &filter));
+        assert!(matches_document(ENGINE_VERSION, document, &nested_filter), "no element at {path}");
     }
 }

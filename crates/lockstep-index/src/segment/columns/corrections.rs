@@ -2,14 +2,15 @@
 //!
 //! Its columns omit the objects that have no value with a column, and do not separate dotted keys
 //! from an array beside them. They stay that way, because tasks of cluster version 2 need their
-//! results. The first condition that could be affected reads the documents of each run once, and
-//! builds layers in memory that replace the affected ones.
+//! results. The first condition that could be affected reads the documents of each run, and builds
+//! layers in memory that replace the affected ones of its top-level name.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use croaring::Bitmap;
 
+use super::build_cell::BuildCell;
 use super::layer::Layer;
 use super::layout::OBJECT_CODE;
 use super::write::{ColumnsBuilder, MAX_BUILDER_BYTES, is_array_or_empty};
@@ -24,29 +25,36 @@ use crate::{
 const MAX_THREAD_COUNT: usize = 8;
 const MIN_DOCUMENTS_PER_THREAD: usize = 20_000;
 
-/// By top-level name. The layers of one name have no document in common.
-type LayerMap = BTreeMap<String, Vec<Layer>>;
+/// The corrections of one top-level name in a segment's own column section.
+#[derive(Default)]
+struct FieldCorrections {
+    /// The documents that have a container or a dotted key with that name.
+    documents: Bitmap,
+    /// They have no document in common.
+    layers: BuildCell<Vec<Layer>>,
+}
 
 /// The corrections of a segment's own column section.
 pub(crate) struct SectionCorrections {
     settings: Arc<Settings>,
-    layers: OnceLock<LayerMap>,
+    /// By top-level name.
+    fields: BuildCell<BTreeMap<String, FieldCorrections>>,
 }
 
 /// The corrections of an overlay layer.
 pub(super) struct LayerCorrections {
-    layers: LayerMap,
+    layers: Vec<Layer>,
     /// The documents that were deleted or updated again in the version that built `layers`.
     unread: Bitmap,
     /// The corrections of `unread`, for an older version.
-    next: OnceLock<Box<Self>>,
+    next: BuildCell<Box<Self>>,
 }
 
 impl SectionCorrections {
     /// Returns `None` if the columns of `schema` are exact.
     pub fn new(schema: &Schema) -> Option<Arc<Self>> {
         let settings = schema.version_2_column_settings.clone()?;
-        Some(Arc::new(Self { settings, layers: OnceLock::new() }))
+        Some(Arc::new(Self { settings, fields: BuildCell::default() }))
     }
 
     /// Whether the stored columns could give a wrong result for an element condition on `path`.
@@ -79,92 +87,124 @@ impl SectionCorrections {
                     }
                     slot.get_or_init(|| {
                         let layers =
-                            self.build_layers(segment, &current, SegmentView::load_document);
+                            self.build_layers(segment, name, &current, SegmentView::load_document);
                         let unread = unread.andnot(&current);
-                        Box::new(LayerCorrections { layers, unread, next: OnceLock::new() })
+                        Box::new(LayerCorrections { layers, unread, next: BuildCell::default() })
                     });
                 }
                 let corrections = slot.get().expect("the slot is initialized");
-                layers.extend(corrections.layers.get(name).into_iter().flatten());
+                layers.extend(&corrections.layers);
                 (slot, unread) = (&corrections.next, &corrections.unread);
             }
             layers.push(layer);
         }
-        let base = self.layers.get_or_init(|| {
-            let documents = Bitmap::from_range(0..segment.document_count());
-            self.build_layers(segment, &documents, SegmentView::load_unpatched_document)
-        });
-        layers.extend(base.get(name).into_iter().flatten());
+        if let Some(field) = self.fields.get_or_init(|| self.list_fields(segment)).get(name) {
+            layers.extend(field.layers.get_or_init(|| {
+                self.build_layers(
+                    segment,
+                    name,
+                    &field.documents,
+                    SegmentView::load_unpatched_document,
+                )
+            }));
+        }
         layers
     }
 
-    /// Starts its own threads: a thread of a work-stealing pool could wait for the `OnceLock` that
-    /// it is initializing.
+    /// Finds the documents of each top-level name, so that an absent name costs no further read.
+    fn list_fields(&self, segment: &SegmentView) -> BTreeMap<String, FieldCorrections> {
+        let parts = map_parts(&Bitmap::from_range(0..segment.document_count()), |ordinals| {
+            let (mut documents, mut json) = (BTreeMap::<String, Bitmap>::new(), String::new());
+            for &ordinal in ordinals {
+                segment.load_unpatched_document(ordinal, &mut json);
+                for field in iterate_fields(&json).filter(|it| is_nested(it.key, it.value)) {
+                    let key = field.name();
+                    let name = get_top_level_name(&key);
+                    if let Some(documents) = documents.get_mut(name) {
+                        documents.add(ordinal);
+                    } else if self.settings.may_have_nested_columns(name) {
+                        documents.insert(name.to_owned(), Bitmap::of(&[ordinal]));
+                    }
+                }
+            }
+            Vec::from_iter(documents)
+        });
+        let mut fields = BTreeMap::<_, FieldCorrections>::new();
+        for (name, documents) in parts {
+            fields.entry(name).or_default().documents.or_inplace(&documents);
+        }
+        fields
+    }
+
     fn build_layers(
         &self,
         segment: &SegmentView,
+        name: &str,
         documents: &Bitmap,
         load_document: fn(&SegmentView, u32, &mut String),
-    ) -> LayerMap {
-        let build_part = |ordinals: &[u32]| {
+    ) -> Vec<Layer> {
+        map_parts(documents, |ordinals| {
             let (mut ordinals, mut layers) = (ordinals.iter(), Vec::new());
             while ordinals.len() > 0 {
-                layers.extend(self.build_chunk(&mut ordinals, |ordinal, json| {
+                layers.extend(self.build_chunk(name, &mut ordinals, |ordinal, json| {
                     load_document(segment, ordinal, json)
                 }));
             }
             layers
-        };
-        let (ordinals, mut layers) = (documents.to_vec(), LayerMap::new());
-        let part_length = ordinals.len().div_ceil(MAX_THREAD_COUNT).max(MIN_DOCUMENTS_PER_THREAD);
-        std::thread::scope(|scope| {
-            let mut parts = ordinals.chunks(part_length);
-            let first_part = parts.next().unwrap_or_default();
-            let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || build_part(part))));
-            let others = threads.into_iter().flat_map(|thread| {
-                thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
-            });
-            for (name, layer) in build_part(first_part).into_iter().chain(others) {
-                layers.entry(name).or_default().push(layer);
-            }
-        });
-        layers
+        })
     }
 
-    /// Consumes `ordinals` until the builder is full, and returns the layer of each top-level name.
+    /// Consumes `ordinals` until the builder is full. Returns the layer of the top-level name `name`,
+    /// unless no document is affected.
     fn build_chunk(
         &self,
+        name: &str,
         ordinals: &mut std::slice::Iter<u32>,
         load_document: impl Fn(u32, &mut String),
-    ) -> Vec<(String, Layer)> {
+    ) -> Option<Layer> {
         let (settings, json) = (&*self.settings, &mut String::new());
         let mut builder = ColumnsBuilder::new(settings);
         let mut detector =
             Detector { settings, flattener: Flattener::new(), has_column: Vec::new() };
-        let mut affected = BTreeMap::<_, Vec<_>>::new();
+        let mut affected = Vec::new();
         for &ordinal in ordinals {
             load_document(ordinal, json);
-            for (name, object) in group_nested_fields(settings, json) {
-                if detector.may_differ(&object) {
-                    builder.add_fields(ordinal, &object);
-                    affected.entry(name).or_default().push(ordinal);
-                }
+            let object = select_nested_fields(json, name);
+            if detector.may_differ(&object) {
+                builder.add_document(ordinal, &object);
+                affected.push(ordinal);
             }
             if builder.estimate_heap_bytes() > MAX_BUILDER_BYTES {
                 break;
             }
         }
-        let columns = Columns::open(builder.finish(false, 2).into_boxed_slice().into());
-        let columns = Arc::new(columns.expect("the builder wrote a valid section"));
-        let create_layer = |ordinals: Vec<u32>| Layer {
-            documents: Bitmap::of(&ordinals),
-            columns: columns.clone(),
-            directory: RankDirectory::new(ordinals),
-            files: Vec::new(),
-            corrections: OnceLock::new(),
-        };
-        affected.into_iter().map(|(name, ordinals)| (name, create_layer(ordinals))).collect()
+        (!affected.is_empty()).then(|| {
+            let columns = Columns::open(builder.finish(false, 2).into_boxed_slice().into());
+            Layer {
+                documents: Bitmap::of(&affected),
+                columns: Arc::new(columns.expect("the builder wrote a valid section")),
+                directory: RankDirectory::new(affected),
+                files: Vec::new(),
+                corrections: BuildCell::default(),
+            }
+        })
     }
+}
+
+/// Concatenates the results of `map_part` for consecutive parts of `documents`. Starts its own
+/// threads: a thread of a work-stealing pool could wait for the `BuildCell` that it is initializing.
+fn map_parts<T: Send>(documents: &Bitmap, map_part: impl Fn(&[u32]) -> Vec<T> + Sync) -> Vec<T> {
+    let (ordinals, map_part) = (documents.to_vec(), &map_part);
+    let part_length = ordinals.len().div_ceil(MAX_THREAD_COUNT).max(MIN_DOCUMENTS_PER_THREAD);
+    std::thread::scope(|scope| {
+        let mut parts = ordinals.chunks(part_length);
+        let first_part = parts.next().unwrap_or_default();
+        let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || map_part(part))));
+        let others = threads.into_iter().flat_map(|thread| {
+            thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+        });
+        map_part(first_part).into_iter().chain(others).collect()
+    })
 }
 
 /// Whether a row of `table` or of a nested table could have both an object and another value at
@@ -182,20 +222,20 @@ fn may_mix_objects(table: Table, path: &str) -> bool {
         || arrays.any(|column| may_mix_objects(column.get_element_table(), path))
 }
 
-/// Returns the containers and dotted keys of the document `json` as one object for each top-level
-/// name that could have columns.
-fn group_nested_fields(settings: &Settings, json: &str) -> BTreeMap<String, String> {
-    let mut objects = BTreeMap::new();
-    for field in iterate_fields(json) {
-        if field.value.starts_with(['[', '{']) || field.key.contains('.') {
-            let key = field.name();
-            let name = get_top_level_name(&key);
-            if settings.may_have_nested_columns(name) {
-                push_field(objects.entry(name.to_owned()).or_insert_with(|| "{}".into()), field);
-            }
-        }
-    }
-    objects
+/// Whether a top-level field with the JSON `value` is a container or has a dotted `key`.
+fn is_nested(key: &str, value: &str) -> bool {
+    value.starts_with(['[', '{']) || key.contains('.')
+}
+
+/// Returns an object with the fields of the document `json` that determine the elements below the
+/// top-level name `name`.
+fn select_nested_fields(json: &str, name: &str) -> String {
+    let mut object = String::from("{}");
+    iterate_fields(json)
+        .filter(|field| is_nested(field.key, field.value) || field.value == "null")
+        .filter(|field| get_top_level_name(&field.name()) == name)
+        .for_each(|field| push_field(&mut object, field));
+    object
 }
 
 struct Detector<'a> {

@@ -1,9 +1,10 @@
 //! One layer of a column overlay: the values that some updates gave to a top-level field.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use croaring::Bitmap;
 
+use super::build_cell::BuildCell;
 use super::corrections::LayerCorrections;
 use super::{Column, ColumnKind, Columns};
 use crate::layers::weigh_entries;
@@ -22,7 +23,7 @@ pub(super) struct Layer {
     pub directory: RankDirectory,
     /// The file of `columns`, and any corrupt file that they were merged from.
     pub files: Vec<Arc<SpilledFile>>,
-    pub corrections: OnceLock<Box<LayerCorrections>>,
+    pub corrections: BuildCell<Box<LayerCorrections>>,
 }
 
 impl Layer {

@@ -13,6 +13,7 @@
 
 mod anchor;
 mod batches;
+mod build_cell;
 mod cache_key;
 mod code_ranges;
 mod code_set;
@@ -45,6 +46,7 @@ mod write;
 pub(crate) use anchor::Anchor;
 pub use batches::visit_windows;
 pub(crate) use batches::{compact_ordinals, filter_bitmap, visit_batches};
+pub use build_cell::{PendingBuild, run_without_waiting};
 pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;

@@ -107,11 +107,6 @@ impl<'a> ColumnsBuilder<'a> {
     /// Ordinals must ascend. Returns the values of the canonical document `json`.
     pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
         assert!(ordinal >= self.document_count, "ordinal {ordinal} is not ascending");
-        self.add_fields(ordinal, json)
-    }
-
-    /// Like [`Self::add_document`], but `ordinal` may repeat with other top-level names.
-    pub fn add_fields<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
         self.document_count = ordinal + 1;
         let document = self.flattener.flatten(json);
         self.table.add_row(&mut self.context, ordinal, &[Scope::from_document(document)]);

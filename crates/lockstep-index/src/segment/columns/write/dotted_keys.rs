@@ -10,9 +10,10 @@ use foldhash::HashSet;
 use super::scope::{Part, Scope};
 use crate::{FlatField, FlatValue, iterate_parent_paths};
 
-/// Whether the value at the path of `field` is an array or empty.
+/// Whether the value at the path of `field` is an array, `{}` or `null`.
 pub(in crate::segment::columns) fn is_array_or_empty(field: &FlatField) -> bool {
-    field.in_array || matches!(field.value, FlatValue::EmptyArray | FlatValue::EmptyObject)
+    field.in_array
+        || matches!(field.value, FlatValue::EmptyArray | FlatValue::EmptyObject | FlatValue::Null)
 }
 
 /// For each path that the table row `scopes` has both as an object and as or in an array, returns
