@@ -52,7 +52,8 @@ async fn retry_of_a_settings_change_is_not_validated_against_later_settings() ->
         send_with_key(&client, "/indexes/parts/settings/synonyms", synonyms, key).await
     };
     let original = send_synonyms("first").await?.into_success()?;
-    client.run_task(Method::PUT, "/indexes/parts/settings/stop-words", &json!(["assy"])).await?;
+    let settings = json!({"stopWords": ["assembly"], "synonyms": null});
+    client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
     assert_eq!(send_synonyms("first").await?.into_success()?, original);
     assert_error(&send_synonyms("second").await?, 400, "invalid_settings_synonyms");
     assert_eq!(client.list_all("/tasks").await?.len(), 2);
