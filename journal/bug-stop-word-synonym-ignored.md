@@ -6,9 +6,9 @@
 
 **Cause.** [An earlier fix](bug-stop-word-synonym-refused.md) counted a stop word as a word, but it is not indexed.
 
-**Fix.** An alternative needs another word, as in 0.2.0, unless the index already has it under the same key.
-A key may be a stop word.
+**Fix.** A key or an alternative needs another word, as in 0.2.0, unless the index already has it. An
+alternative must be stored under the same key.
 
-**Test.** `a_stop_word_is_refused_as_a_new_alternative_and_accepted_as_a_key`.
+**Test.** `a_stop_word_is_refused_as_a_new_synonym`.
 
-**Cost.** Another index refuses a copy of settings with such an alternative, and names it.
+**Cost.** Another index refuses a copy of settings with such a synonym, and names it.

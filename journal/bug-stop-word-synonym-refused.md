@@ -6,7 +6,7 @@
 
 **Cause.** The check for synonyms without a word did not count stop words, and covered stored synonyms too.
 
-**Fix.** A stop word suffices for a key, though [not for an alternative](bug-stop-word-synonym-ignored.md). An entry that the index
+**Fix.** Counting a stop word as a word [was undone](bug-stop-word-synonym-ignored.md). An entry that the index
 already has is not checked. `restore-index` [omits the check](bug-undo-refuses-stored-synonym.md).
 
 **Test.** `stored_settings_with_an_unmatchable_synonym_are_a_valid_patch`.

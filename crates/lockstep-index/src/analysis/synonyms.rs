@@ -60,18 +60,16 @@ impl SynonymMap {
         map
     }
 
-    /// Returns a key or an alternative that `synonyms` adds to `stored` and that can never match.
-    /// Stop words suffice for a key, which is matched in the query, but not for an alternative.
+    /// Returns a key or an alternative that `synonyms` adds to `stored` and that has no word other
+    /// than stop words.
     pub fn find_unmatchable<'a>(
         tokenizer: &Tokenizer,
         synonyms: &'a BTreeMap<String, Vec<String>>,
         stored: &'a BTreeMap<String, Vec<String>>,
     ) -> Option<&'a String> {
         let has_no_word = |text: &str| parse_phrase(tokenizer, text).words.is_empty();
-        let mut tokens = TokenList::default();
         synonyms.iter().find_map(|(source, targets)| {
-            tokenizer.tokenize(source, &mut tokens);
-            if tokens.iter().next().is_none() && !stored.contains_key(source) {
+            if !stored.contains_key(source) && has_no_word(source) {
                 return Some(source);
             }
             let stored = foldhash::HashSet::from_iter(stored.get(source).into_iter().flatten());

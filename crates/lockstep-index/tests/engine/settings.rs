@@ -138,13 +138,14 @@ fn stored_settings_with_an_unmatchable_synonym_are_a_valid_patch() {
 }
 
 #[test]
-fn a_stop_word_is_refused_as_a_new_alternative_and_accepted_as_a_key() {
+fn a_stop_word_is_refused_as_a_new_synonym() {
     let stored = json!({"stopWords": ["at", "in"], "synonyms": {"at": ["gear"], "auto": ["at"]}});
     let stored = apply_patch(&Settings::default(), stored).unwrap();
     for (synonyms, is_valid) in [
         (json!({"inch": ["in"]}), false),
         (json!({"automatic": ["at"]}), false),
-        (json!({"in": ["inch"], "auto": ["at", "at gear"]}), true),
+        (json!({"in": ["inch"]}), false),
+        (json!({"at": ["gear"], "auto": ["at", "at gear"]}), true),
     ] {
         let patch = SettingsPatch::from_json(json!({"synonyms": synonyms})).unwrap();
         assert_eq!(patch.check_synonyms(&stored).is_ok(), is_valid, "{synonyms}");

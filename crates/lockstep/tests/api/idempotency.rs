@@ -52,7 +52,7 @@ async fn retry_of_a_settings_change_is_not_validated_against_later_settings() ->
         send_with_key(&client, "/indexes/parts/settings/synonyms", synonyms, key).await
     };
     let original = send_synonyms("first").await?.into_success()?;
-    let settings = json!({"stopWords": ["assembly"], "synonyms": null});
+    let settings = json!({"stopWords": ["assy"], "synonyms": null});
     client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
     assert_eq!(send_synonyms("first").await?.into_success()?, original);
     assert_error(&send_synonyms("second").await?, 400, "invalid_settings_synonyms");
