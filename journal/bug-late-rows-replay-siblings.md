@@ -6,4 +6,8 @@
 
 **Cause.** A late row undid and repeated all newer writes to its top-level name, and each of them scanned the [undo log](dotted-key-undo-log.md). The time was cubic in the number of keys.
 
-**Open.** `a_late_row_does_not_replay_the_siblings_of_its_key` is expected to fail.
+**Fix.** If an update and all logged writes lead into one object, the writes of different members commute. `select_replayed_members` replays only the members of the row, and that of the newest write, which restores the version of the field.
+
+**Test.** `a_late_row_does_not_replay_the_siblings_of_its_key`.
+
+**Limit.** A late `POST` or deletion, or an object with a top-level dotted key beside it, still replays all newer keys.

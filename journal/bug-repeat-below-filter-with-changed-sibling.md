@@ -6,4 +6,8 @@
 
 **Cause.** `hash_path_value` hashed the whole top-level field, so a changed sibling counted as a change of the filtered path.
 
-**Open.** `a_repeated_write_succeeds_below_a_filter_that_deleted_its_object` is expected to fail.
+**Fix.** The hash covers only the members that overlap the path, by their full paths. A repeated `"price.net": 0` therefore also equals the stored `"price": {"net": 0}`.
+
+**Test.** `a_repeated_write_succeeds_below_a_filter_that_deleted_its_object`.
+
+**Limit.** An array is still hashed as a whole.

@@ -6,4 +6,8 @@
 
 **Cause.** A late write among dotted keys made the past values of their object unknown, even if it changed none of them.
 
-**Open.** `a_repeated_write_succeeds_below_a_filter_that_never_matched` is expected to fail.
+**Fix.** If the object has a recorded value at exactly the version of the write, and the write leaves that value as it is, the past values stay (`version_order/repeats.rs`).
+
+**Test.** `a_repeated_write_succeeds_below_a_filter_that_never_matched`.
+
+**Limit.** The values still become unknown after a late dotted key that is no repeat, a repeat older than the last two values, a repeat beside a top-level dotted key of that name, or a repeat of a key without a column in an object of over 256 bytes. A newer filter that needs them then fails the task.

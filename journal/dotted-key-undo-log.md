@@ -24,4 +24,4 @@ A late array also fails if a newer dotted key would then lead through it, unless
 
 **Tests.** `dotted_keys/seeded.rs` compares three levels of keys and eleven values with an index without versions: shuffled, with equal versions, with filters, and in one payload. It leaves out a write after which version order itself leads through an array. A fifth model begins in cluster version 2. `the_history_of_frequently_updated_keys_does_not_grow` bounds the log.
 
-**Cost.** A dotted key that is updated repeatedly has three entries instead of one, and at most six. Only the last has its value. A `PUT` that changes an array of objects lists the paths of both arrays. Neither was measured. The unreleased stamp format of cluster version 3 changes.
+**Cost.** A dotted key that is updated repeatedly has three entries instead of one, and at most six. Only the last has its value. A `PUT` that changes an array of objects lists the paths of both arrays. [Wide lists](bug-wide-price-list-history-size.md) and [late rows](bug-late-rows-replay-siblings.md) were measured later. The unreleased stamp format of cluster version 3 changes.

@@ -94,14 +94,29 @@ pub(super) fn has_recorded_values(settings: &Settings, key: &str) -> bool {
     settings.may_have_columns(get_top_level_name(&unescape_string(key)))
 }
 
-/// Hashes the members of `object` that overlap `path`. Returns `None` if there is none.
+/// Hashes the members of `object` that overlap `path`, without their siblings. A dotted key has the
+/// hash of the nested member. Returns `None` if there is none.
 pub(super) fn hash_path_value(object: &str, path: &str) -> Option<u64> {
-    let fields = iterate_fields(object).filter(|field| overlaps_path(field.key, path));
+    hash_members("", object, path)
+}
+
+/// The escaped paths of the members of `object` begin with `prefix`.
+fn hash_members(prefix: &str, object: &str, path: &str) -> Option<u64> {
     let hash_field = |RawField { key, value }| {
-        let seed = twox_hash::XxHash3_64::oneshot(key.as_bytes());
-        twox_hash::XxHash3_64::oneshot_with_seed(seed, value.as_bytes())
+        let key = format!("{prefix}{key}");
+        let hash_value = |value: &str| {
+            let seed = twox_hash::XxHash3_64::oneshot(key.as_bytes());
+            twox_hash::XxHash3_64::oneshot_with_seed(seed, value.as_bytes())
+        };
+        if !overlaps_path(&key, path) {
+            None
+        } else if value.starts_with('{') && !is_path_within(&unescape_string(&key), path) {
+            hash_members(&format!("{key}."), value, path).or_else(|| Some(hash_value("{}")))
+        } else {
+            Some(hash_value(value))
+        }
     };
-    fields.map(hash_field).reduce(u64::wrapping_add)
+    iterate_fields(object).filter_map(hash_field).reduce(u64::wrapping_add)
 }
 
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@
 
 mod below_floor;
 mod key_log;
+mod repeats;
 mod replay;
 mod ties;
 
@@ -211,6 +212,7 @@ impl<'a> VersionedDocument<'a> {
         version: WriteVersion,
     ) -> Result<(bool, bool), ApiError> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
+        let unchanged_values = self.copy_unchanged_values(write.action, version);
         let mut replay = self.undo_newer_writes(write.action, version)?;
         let (applied_keys, (mut is_applied, mut is_outdated)) = match write.action {
             Action::Update(row)
@@ -237,10 +239,12 @@ impl<'a> VersionedDocument<'a> {
         self.newest = self.newest.max(version);
         if let Action::Update(row) = write.action {
             self.redo_newer_writes(write.action, &mut replay)?;
+            self.restore_values(unchanged_values, &mut replay);
             is_outdated |= replay.iterate_overlapping_keys(row).any(|it| self.rules.is_content(it));
         } else {
             self.dotted_writes.retain(|_, log| log.truncate_writes(version));
             self.redo_newer_writes(write.action, &mut replay)?;
+            self.restore_values(unchanged_values, &mut replay);
             self.raise_floor(write.action.get_row(), version, condition.flatten());
             is_outdated |= replay.iterate_keys().any(|key| self.rules.is_content(key));
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::WriteVersion;
 
 /// What a key holds, as far as that decides where the dotted keys below it are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ValueKind {
     Absent,
     Scalar,
@@ -15,7 +15,7 @@ pub(crate) enum ValueKind {
 }
 
 /// A dotted key that an array has removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct RemovedKey<Text> {
     /// The length of the prefix of the array's key that leads to the object which had `key`.
     pub prefix_length: usize,
@@ -24,7 +24,7 @@ pub(crate) struct RemovedKey<Text> {
 }
 
 /// One member of an update.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct KeyWrite<Text> {
     pub version: WriteVersion,
     /// Escaped.
@@ -44,6 +44,33 @@ pub(crate) struct KeyWrite<Text> {
     pub is_derived: bool,
 }
 
+impl<Text> KeyWrite<Text> {
+    pub(super) fn map_text<'a, Output>(
+        &'a self,
+        map: impl Fn(&'a Text) -> Output,
+    ) -> KeyWrite<Output> {
+        let KeyWrite { version, is_nested, old_kind, gap, keeps_dotted_keys, is_derived, .. } =
+            *self;
+        let (key, value) = (map(&self.key), map(&self.value));
+        let removed_keys = Vec::from_iter(self.removed_keys.iter().map(|it| RemovedKey {
+            prefix_length: it.prefix_length,
+            key: map(&it.key),
+            kind: it.kind,
+        }));
+        KeyWrite {
+            version,
+            key,
+            value,
+            is_nested,
+            old_kind,
+            removed_keys,
+            gap,
+            keeps_dotted_keys,
+            is_derived,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DottedWrites<Text> {
     /// The last version at which the name was written as a whole object, if that has changed since.
@@ -53,6 +80,9 @@ pub(crate) struct DottedWrites<Text> {
     /// Arrays up to this version, which may remove dotted keys, were dropped from `writes`.
     pub dropped_array: WriteVersion,
     /// The writes of one key are ascending, and those of one version are in arrival order.
+    #[serde(with = "super::write_table")]
+    #[serde(bound(serialize = "Text: AsRef<str> + Serialize"))]
+    #[serde(bound(deserialize = "Text: Clone + Deserialize<'de>"))]
     pub writes: Vec<KeyWrite<Text>>,
 }
 
@@ -61,30 +91,8 @@ impl<Text> DottedWrites<Text> {
         &'a self,
         map: impl Fn(&'a Text) -> Output,
     ) -> DottedWrites<Output> {
-        let map_write = |write: &'a KeyWrite<Text>| {
-            let KeyWrite {
-                version, is_nested, old_kind, gap, keeps_dotted_keys, is_derived, ..
-            } = *write;
-            let (key, value) = (map(&write.key), map(&write.value));
-            let removed_keys = Vec::from_iter(write.removed_keys.iter().map(|it| RemovedKey {
-                prefix_length: it.prefix_length,
-                key: map(&it.key),
-                kind: it.kind,
-            }));
-            KeyWrite {
-                version,
-                key,
-                value,
-                is_nested,
-                old_kind,
-                removed_keys,
-                gap,
-                keeps_dotted_keys,
-                is_derived,
-            }
-        };
         let Self { base, dropped, dropped_array, .. } = *self;
-        let writes = self.writes.iter().map(map_write).collect();
+        let writes = self.writes.iter().map(|write| write.map_text(&map)).collect();
         DottedWrites { base, dropped, dropped_array, writes }
     }
 

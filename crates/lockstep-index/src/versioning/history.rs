@@ -24,7 +24,7 @@ const MAX_FIELD_COUNT: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MatchedValue {
     pub path: String,
-    /// The hash of the top-level fields that overlap `path`.
+    /// The hash of the members that overlap `path`.
     pub hash: u64,
     /// A write below this version cannot change the value.
     pub since: WriteVersion,

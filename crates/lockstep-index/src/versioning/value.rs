@@ -15,7 +15,7 @@ pub(crate) enum VersionKind {
     Time,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct WriteVersion {
     /// A fixed-point number or nanoseconds since the Unix epoch. `None` is below every version
     /// that a client can send.

@@ -12,8 +12,13 @@ use super::{VersionedDocument, create_order_error, record_past_value};
 use crate::update::decision::Action;
 use crate::update::editor::{FieldChange, Shadowing, has_nested_path};
 use crate::update::past_state::has_recorded_values;
-use crate::versioning::{KeyWrite, ValueKind, WriteVersion, are_overlapping, create_past_value};
-use crate::{RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths};
+use crate::versioning::{
+    KeyWrite, ValueInterval, ValueKind, WriteVersion, are_overlapping, create_past_value,
+};
+use crate::{
+    RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
+    strip_parent_path,
+};
 
 /// The undone writes of one late write.
 #[derive(Default)]
@@ -115,6 +120,11 @@ impl Replay<'_> {
         let is_in_row = |key| iterate_fields(row).any(|field| are_overlapping(field.key, key));
         self.iterate_keys().filter(move |key| key.contains('.') && is_in_row(key))
     }
+}
+
+/// Returns the member of the object `name` that `key` leads to, or `None` if `key` is `name`.
+fn get_member_name<'a>(key: &'a str, name: &str) -> Option<&'a str> {
+    strip_parent_path(key, name).map(get_top_level_name)
 }
 
 impl<'a> VersionedDocument<'a> {
@@ -221,12 +231,30 @@ impl<'a> VersionedDocument<'a> {
         Ok(replay)
     }
 
+    /// If `action` and all logged writes lead into the object `name`, those of different members
+    /// commute. Returns the members that `action` changes, and that of the newest write, whose
+    /// replay restores the version of the field. `None` selects all writes.
+    fn select_replayed_members(
+        &mut self,
+        name: &str,
+        action: Action<'a>,
+    ) -> Option<HashSet<&'a str>> {
+        let Action::Update(row) = action else { return None };
+        let writes = &self.dotted_writes.get(name)?.writes;
+        if self.editor.may_have_keys_below(name) || !writes.iter().all(|it| it.is_nested) {
+            return None;
+        }
+        let newest = writes.iter().max_by_key(|it| it.version)?;
+        let keys = iterate_fields(row).map(|it| it.key).filter(|it| get_top_level_name(it) == name);
+        keys.chain([newest.key]).map(|key| get_member_name(key, name)).collect()
+    }
+
     /// Removes the writes to the ascending `names` above `version` from the logs, and adds those
     /// that the fields imply.
     fn extract_newer_writes(
         &mut self,
         names: &[&'a str],
-        action: Action,
+        action: Action<'a>,
         version: WriteVersion,
     ) -> Result<NewerWrites<'a>, ApiError> {
         let logs = names.iter().filter_map(|name| self.dotted_writes.get(name));
@@ -252,6 +280,7 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         for name in names {
+            let members = self.select_replayed_members(name, action);
             let Some(log) = self.dotted_writes.get_mut(name) else { continue };
             if log.dropped > version {
                 return Err(create_order_error(format!(
@@ -265,7 +294,12 @@ impl<'a> VersionedDocument<'a> {
             {
                 write.value = field.get_written_value();
             }
-            let newer = log.writes.extract_if(.., |it| it.version > version);
+            let is_replayed = |key| {
+                members.as_ref().is_none_or(|members| {
+                    get_member_name(key, name).is_some_and(|it| members.contains(it))
+                })
+            };
+            let newer = log.writes.extract_if(.., |it| it.version > version && is_replayed(it.key));
             writes.entries.extend(newer.map(|write| (write, true)));
         }
         self.editor.pinned_keys = pinned_keys;
@@ -433,6 +467,18 @@ impl<'a> VersionedDocument<'a> {
             self.editor.sort_fields(row_keys.chain(old_keys.iter().copied()));
         }
         Ok(())
+    }
+
+    /// Restores the result of [`Self::copy_unchanged_values`], which `replay` leaves valid.
+    pub(super) fn restore_values(
+        &mut self,
+        values: Vec<(String, Vec<ValueInterval>)>,
+        replay: &mut Replay,
+    ) {
+        for (name, intervals) in values {
+            replay.fields.invalid_keys.remove(name.as_str());
+            self.history.values.insert(name, intervals);
+        }
     }
 
     /// Makes the past values unknown that lack the late write.

@@ -46,7 +46,6 @@ fn assert_repeats_change_nothing(writes: &[&str], repeated_versions: &[usize]) {
 const FREE_PART_DELETION: &str = "FILTERp.net < 1";
 
 #[test]
-#[should_panic(expected = "the repeat failed")]
 fn a_repeated_write_succeeds_below_a_filter_that_deleted_its_object() {
     for [replacement, update] in [
         [r#"POST"p":{"net":0,"gross":0}"#, r#""p.gross":4"#],
@@ -58,7 +57,6 @@ fn a_repeated_write_succeeds_below_a_filter_that_deleted_its_object() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat failed")]
 fn a_repeated_write_succeeds_below_a_filter_that_never_matched() {
     for newest in [r#""p.net":104"#, r#""p":{"net":104}"#] {
         let writes =
@@ -68,18 +66,24 @@ fn a_repeated_write_succeeds_below_a_filter_that_never_matched() {
 }
 
 #[test]
-#[should_panic(expected = "bytes for each column")]
 fn the_history_of_a_wide_price_list_is_compact() {
     let column_count = 200;
     let row = (0..column_count).map(|column| format!(r#""p.c{column}":1"#)).join(",");
-    let writes = [r#"POST"p":{}"#].into_iter().chain(std::iter::repeat_n(&*row, 6));
-    let engine = create_upgraded_engine(&[], &Vec::from_iter((1..).zip(writes)));
-    let byte_count = export_versions(&engine).len() / column_count;
-    assert!(byte_count <= 30, "the history has {byte_count} bytes for each column");
+    let replacement = format!(r#"POST"p":{{{}}}"#, row.replace("p.", ""));
+    let [initial_bytes, final_bytes] = [1, 6].map(|list_count| {
+        let engine = create_upgraded_engine(&[], &[(0, &replacement)]);
+        // With one task, the files have no superseded stamp.
+        let rows =
+            (1..=list_count).map(|version| create_row(1, &format!(r#"{row},"v":{version}"#)));
+        assert_eq!(engine.apply_task(Task::update_documents(Value::from_iter(rows))).error, None);
+        engine.commit_checkpoint().files.iter().map(|file| file.size_bytes).sum::<u64>()
+    });
+    let byte_count = (final_bytes - initial_bytes) / column_count;
+    println!("{byte_count} bytes for each column");
+    assert!(byte_count <= 20, "five more lists add {byte_count} bytes for each column");
 }
 
 #[test]
-#[should_panic(expected = "descending rows take")]
 fn a_late_row_does_not_replay_the_siblings_of_its_key() {
     let engine = create_upgraded_engine(&[], &[]);
     let (ids, key_count) = (0..8, 250);
