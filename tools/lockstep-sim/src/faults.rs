@@ -166,12 +166,13 @@ impl FaultInjector {
 
     /// Follows the runbook if `fail-task` was refused while two impaired hosts are in doubt, which
     /// may have served the task together: repairs one of them. Any other refusal must end by itself.
-    /// Only the simulator's own state tells which hosts are in doubt.
+    /// A host is in doubt only if the refusal names it and the simulator's own state agrees.
     pub fn repair_host_in_doubt(&mut self, simulation: &mut Simulation) {
-        let is_refused = simulation.checker.lock().fail_task_refusal.take().is_some();
+        let Some(message) = simulation.checker.lock().fail_task_refusal.take() else { return };
         let mut indexes = BTreeSet::from_iter(self.active_faults.keys().map(|(_, index)| *index));
         indexes.retain(|index| is_silent_for_leader(simulation, *index));
-        if indexes.len() < 2 || !is_refused {
+        indexes.retain(|index| message.contains(&format!("`{}`", format_host_name(*index))));
+        if indexes.len() < 2 || !message.contains("searches may have shown it") {
             return;
         }
         let index = indexes.pop_first().expect("it has two elements");
