@@ -106,3 +106,19 @@ fn a_late_row_does_not_replay_the_siblings_of_its_key() {
     let [ascending, descending] = durations;
     assert!(descending < ascending * 15, "descending rows take {descending:?}, not {ascending:?}");
 }
+
+/// A known issue. The past value after a dotted key keeps the members of the previous object.
+#[test]
+#[should_panic(expected = "the filter read an outdated member")]
+fn a_late_filter_reads_a_late_object_below_a_dotted_key() {
+    let writes = [
+        (1, r#"POST"z":1,"q":{"supplier":"north"}"#),
+        (3, r#""q.price":7"#),
+        (5, r#""q":{"supplier":"east"}"#),
+        (2, r#""q":{"supplier":"south"}"#),
+        (4, "FILTERq.supplier = south"),
+    ];
+    let document = read_last_document(&create_upgraded_engine(&[], &writes));
+    let expected = Some(create_row(1, r#""q":{"supplier":"east"}"#));
+    assert_eq!(document, expected, "the filter read an outdated member");
+}
