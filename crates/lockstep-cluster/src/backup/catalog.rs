@@ -6,7 +6,7 @@
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
 //! | `api-keys` | The newest API keys that any backup has seen |
-//! | `owner` | The cluster of all these, the id of the archive's pin, a task that they reach, and the last members |
+//! | `owner` | The cluster of all these, the id of the archive's pin, a task that they reach, the last members, and a detected fork |
 //!
 //! A record is written only after its files, and removed before them, so an interruption at any
 //! point leaves every remaining record whole.
@@ -40,6 +40,9 @@ struct Owner {
     /// The newest that the archive has seen.
     #[serde(default)]
     membership: Option<MemberList>,
+    /// Whether a writer has found that the cluster lost a task of this directory.
+    #[serde(default)]
+    has_forked: bool,
 }
 
 fn format_record_name(directory: &str, number: u64) -> String {
@@ -96,8 +99,13 @@ impl BackupCatalog {
             )));
         }
         let Some(owner) = stored else {
-            let owner =
-                Owner { cluster_id, pin_id: new_pin_id, recorded_task_uid: None, membership: None };
+            let owner = Owner {
+                cluster_id,
+                pin_id: new_pin_id,
+                recorded_task_uid: None,
+                membership: None,
+                has_forked: false,
+            };
             self.directory.write_record(OWNER_NAME, &owner)?;
             return Ok(new_pin_id);
         };
@@ -129,6 +137,20 @@ impl BackupCatalog {
         let Some(owner) = self.directory.read_record(OWNER_NAME)? else { return Ok(()) };
         let owner = Owner { membership: Some(membership.clone()), ..owner };
         self.directory.write_record(OWNER_NAME, &owner).map(drop)
+    }
+
+    pub fn has_recorded_fork(&self) -> Result<bool, BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        Ok(owner.is_some_and(|owner| owner.has_forked))
+    }
+
+    /// Has no effect before [`Self::claim_directory`].
+    pub(super) fn record_fork(&self, has_forked: bool) -> Result<(), BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        if let Some(owner) = owner.filter(|owner| owner.has_forked != has_forked) {
+            self.directory.write_record(OWNER_NAME, &Owner { has_forked, ..owner })?;
+        }
+        Ok(())
     }
 
     /// Returns the names of the generations, oldest first.

@@ -2,6 +2,7 @@
 //!
 //! A forked history keeps the cluster id and reuses the uids of the tasks and batches that it has
 //! lost. A task is therefore identified by its uid and its timestamp, and a batch by its digest.
+//! The cluster eventually deletes both, so the directory records a detected fork.
 
 use std::collections::BTreeMap;
 
@@ -20,23 +21,36 @@ fn build_fork_error(cause: String) -> BackupError {
 }
 
 /// The last tasks of a directory. Read them before requesting the state that is compared with them.
-pub struct LastTasks(Vec<(TaskUid, Option<TimestampMicros>)>);
+pub struct LastTasks {
+    catalog: BackupCatalog,
+    tasks: Vec<(TaskUid, Option<TimestampMicros>)>,
+}
 
 impl LastTasks {
     /// Reads the last task of the newest generation.
     pub fn from_generation(catalog: &BackupCatalog) -> Result<Self, BackupError> {
         let newest = catalog.find_newest_generation()?;
         let task = newest.and_then(|newest| Some((newest.last_task_uid?, newest.last_enqueued_at)));
-        Ok(Self(Vec::from_iter(task)))
+        Ok(Self { catalog: catalog.clone(), tasks: Vec::from_iter(task) })
     }
 
     /// Also reads the last task of the archive. A damaged archive must not prevent a new generation.
     pub fn from_directory(catalog: &BackupCatalog) -> Result<Self, BackupError> {
-        let Self(mut tasks) = Self::from_generation(catalog)?;
+        let Self { catalog, mut tasks } = Self::from_generation(catalog)?;
         let batch = catalog.read_last_batch().ok().flatten();
         let task = batch.and_then(|mut batch| batch.tasks.pop());
         tasks.extend(task.map(|task| (task.replay.uid, get_enqueued_at(&task.replay))));
-        Ok(Self(tasks))
+        Ok(Self { catalog, tasks })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    /// Records the fork in the directory, and always fails.
+    fn reject_fork(&self, cause: String) -> Result<(), BackupError> {
+        self.catalog.record_fork(true)?;
+        Err(build_fork_error(cause))
     }
 
     /// `next_task_uid` is `None` unless a leader has confirmed it.
@@ -45,23 +59,34 @@ impl LastTasks {
         next_task_uid: Option<TaskUid>,
         find_timestamp: impl Fn(TaskUid) -> Option<TimestampMicros>,
     ) -> Result<(), BackupError> {
-        for &(uid, expected) in &self.0 {
+        for &(uid, expected) in &self.tasks {
             if next_task_uid.is_some_and(|next_uid| next_uid <= uid) {
-                return Err(build_fork_error(format!(
+                return self.reject_fork(format!(
                     "the cluster's state is older than the directory's newest backup (task {uid})"
-                )));
+                ));
             }
             if is_mismatch(expected, find_timestamp(uid)) {
-                return Err(build_fork_error(format!("the cluster has reused task uid {uid}")));
+                return self.reject_fork(format!("the cluster has reused task uid {uid}"));
             }
         }
         Ok(())
     }
 
-    /// Checks the task state of a new generation.
+    /// Checks the cluster's task state. After a recorded fork, `state` must hold the last task of the
+    /// directory, as it does once the original disks are back. That clears the record.
     pub fn check_state(&self, state: &TaskState, is_stale: bool) -> Result<(), BackupError> {
         let next_task_uid = (!is_stale).then(|| state.next_task_uid());
-        self.check_tasks(next_task_uid, |uid| find_enqueued_at(state, uid))
+        self.check_tasks(next_task_uid, |uid| find_enqueued_at(state, uid))?;
+        if !self.catalog.has_recorded_fork()? {
+            return Ok(());
+        }
+        if let Some(&(uid, expected)) = self.tasks.iter().max()
+            && expected.and(find_enqueued_at(state, uid)).is_none()
+        {
+            return self
+                .reject_fork(format!("an earlier run found that the cluster has lost task {uid}"));
+        }
+        if is_stale { Ok(()) } else { self.catalog.record_fork(false) }
     }
 
     /// Checks the page that follows the archived batch `archive_end`.
@@ -74,7 +99,7 @@ impl LastTasks {
             && (is_mismatch(Some(digest), page.previous_digest)
                 || page.finished_batch_count.is_some_and(|count| count <= uid))
         {
-            return Err(build_fork_error(format!("the cluster has lost the archived batch {uid}")));
+            return self.reject_fork(format!("the cluster has lost the archived batch {uid}"));
         }
         self.check_tasks(page.next_task_uid, |uid| {
             let mut tasks = page.batches.iter().flat_map(|batch| &batch.tasks);

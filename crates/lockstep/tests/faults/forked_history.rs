@@ -1,7 +1,11 @@
 //! Index state and backups that hold tasks which `cluster trust-disk` on an old image has lost.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Cluster, Method, wait_until};
+use serde_json::json;
+use tokio::time::timeout;
 
 use crate::catalog::*;
 use crate::create_options;
@@ -9,6 +13,8 @@ use crate::disaster_recovery::run_on_data_directory;
 use crate::lost_disks::wait_for_status_field;
 use crate::undo::*;
 use crate::undo_outcomes::{read_ids, take_backup, undo_tasks};
+
+const SHORT_RETENTION: [&str; 4] = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
 
 /// Runs one task for each id. Returns the uid of the last.
 async fn add_parts(cluster: &Cluster, node: usize, ids: std::ops::Range<u64>) -> Result<u64> {
@@ -63,6 +69,58 @@ async fn backup_commands_refuse_a_directory_of_the_lost_history() -> Result<()> 
     Ok(())
 }
 
+async fn assert_fork_error(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
+    let result = timeout(Duration::from_secs(30), cluster.run_command(arguments)).await;
+    let error = result.context("the follower accepts the fork")?.unwrap_err();
+    ensure!(error.to_string().contains("history has forked"), "{error}");
+    Ok(())
+}
+
+/// With `is_detected_early`, a run sees the fork, and the task history is then deleted.
+async fn follow_fork_after_pin_expiry(is_detected_early: bool) -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (url, path) = (cluster.get_client(0).url, get_backup_path(&cluster));
+    let mut follower = spawn_follower(&cluster, &url)?;
+    wait_for_archive(&cluster).await?;
+    cluster.terminate_node(0).await?;
+    let image = cluster.create_image(0)?;
+    cluster.verify_convergence().await?;
+    add_parts(&cluster, 0, 10..12).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    cluster.roll_back_disk(0, &image)?;
+    clear_runtime_directory(&mut cluster, 0);
+    cluster.add_arguments(0, &["--pin-timeout-ms", "3000"]);
+    cluster.verify_convergence().await?;
+
+    let follow = ["backup", &path, "--url", &url, "--follow"];
+    if is_detected_early {
+        assert_fork_error(&cluster, &follow).await?;
+    }
+    let last_uid = add_parts(&cluster, 0, 20..26).await?;
+    if is_detected_early {
+        cluster
+            .get_client(0)
+            .run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({}))
+            .await?;
+    }
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |uid| uid > last_uid).await?;
+    // With concurrent writes, the first page has a batch of the new history.
+    add_parts(&cluster, 0, 26..29).await?;
+    tokio::try_join!(assert_fork_error(&cluster, &follow), add_parts(&cluster, 0, 29..60))?;
+    assert_fork_error(&cluster, &follow[..4]).await
+}
+
+#[tokio::test]
+async fn follower_detects_a_fork_after_its_pin_has_expired() -> Result<()> {
+    follow_fork_after_pin_expiry(false).await
+}
+
+#[tokio::test]
+async fn detected_fork_is_refused_after_pin_expiry_and_task_deletion() -> Result<()> {
+    follow_fork_after_pin_expiry(true).await
+}
+
 /// Release 0.2.0 adds a generation of the new history to the directory of the lost one.
 #[tokio::test]
 async fn restore_applies_no_archive_of_another_history() -> Result<()> {
@@ -113,8 +171,7 @@ async fn trust_old_image(source: Source, content: Content, new_task_count: u64) 
     let mut options = create_options().with_node_count(3);
     let is_truncated = content == Content::Checkpoint;
     if is_truncated {
-        let arguments = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
-        options = options.with_arguments(&arguments);
+        options = options.with_arguments(&SHORT_RETENTION);
     }
     let mut cluster = Cluster::start(options).await?;
     let (lost, restored, lagging) = (0, 1, 2);
@@ -148,7 +205,7 @@ async fn trust_old_image(source: Source, content: Content, new_task_count: u64) 
         wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= min_uid).await?;
     }
     if !is_copied {
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
     }
     if source == Source::Voter {
         cluster.kill_node(lost);
@@ -234,7 +291,7 @@ async fn voters_store_no_confirmation_of_a_lost_task() -> Result<()> {
     let leader = cluster.wait_for_leader().await?;
     cluster.kill_node(leader);
     cluster.start_node(lost)?;
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.start_node(leader)?;
     wait_for_status_field(&cluster, lost, "/forkedHistory").await?;
     for node in restored {
@@ -245,4 +302,75 @@ async fn voters_store_no_confirmation_of_a_lost_task() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns whether the trusted voter becomes fresh.
+async fn trust_image_without_another_checkpoint() -> Result<bool> {
+    let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);
+    let mut cluster = Cluster::start(options).await?;
+    let (lost, restored, lagging) = (0, 1, 2);
+    add_parts(&cluster, lost, 0..1).await?;
+    cluster.verify_convergence().await?;
+    cluster.kill_node(lagging);
+    // The payload is a file, so `lagging` cannot replay it from the log.
+    let parts = generate_parts(100..5000);
+    let common_uid =
+        cluster.get_client(lost).run_task(Method::POST, DOCUMENTS_PATH, &parts).await?;
+    wait_for_status_number(&cluster, restored, RETENTION_FLOOR, |uid| uid > common_uid).await?;
+    wait_for_empty_payload_directory(&cluster, restored).await?;
+    cluster.kill_node(restored);
+    let image = cluster.create_image(restored)?;
+    cluster.start_node(restored)?;
+    cluster.wait_until_fresh(&[lost, restored]).await?;
+    let lost_uid = add_parts(&cluster, lost, 10..14).await?;
+    wait_for_status_number(&cluster, lost, RETENTION_FLOOR, |uid| uid > lost_uid).await?;
+    cluster.terminate_node(lost).await?;
+    cluster.roll_back_disk(restored, &image)?;
+    clear_runtime_directory(&mut cluster, restored);
+    cluster.start_node(restored)?;
+    cluster.start_node(lost)?;
+    wait_for_status_number(&cluster, restored, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
+        .await?;
+    cluster.kill_node(lost);
+    cluster.start_node(lagging)?;
+    wait_for_status_field(&cluster, lagging, "/quorum").await?;
+    let url = cluster.get_client(restored).url;
+    cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    let result = timeout(Duration::from_secs(15), cluster.wait_until_fresh(&[restored])).await;
+    Ok(result.ok().transpose()?.is_some())
+}
+
+/// See journal/bug-copied-checkpoint-before-trust-disk.md.
+#[tokio::test]
+#[should_panic(expected = "the trusted voter does not become fresh")]
+async fn trusted_voter_recovers_after_it_has_copied_a_lost_checkpoint() {
+    let is_fresh = trust_image_without_another_checkpoint().await.unwrap();
+    assert!(is_fresh, "the trusted voter does not become fresh");
+}
+
+/// Returns whether the only running voter applies the last task of the read replica.
+async fn restart_voter_below_floor_of_read_replica() -> Result<bool> {
+    let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);
+    let mut cluster = Cluster::start(options).await?;
+    let (lagging, replica) = (2, cluster.join_node(0, &["--non-voting"])?);
+    cluster.wait_until_fresh(&[replica]).await?;
+    add_parts(&cluster, 0, 0..1).await?;
+    cluster.verify_convergence().await?;
+    cluster.kill_node(lagging);
+    let last_uid = add_parts(&cluster, replica, 1..5).await?;
+    wait_for_status_number(&cluster, replica, RETENTION_FLOOR, |uid| uid > last_uid).await?;
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    cluster.start_node(lagging)?;
+    let catch_up =
+        wait_for_status_number(&cluster, lagging, "/lastAppliedTaskUid", |uid| uid >= last_uid);
+    Ok(timeout(Duration::from_secs(15), catch_up).await.ok().transpose()?.is_some())
+}
+
+/// See journal/bug-voter-ignores-read-replica-checkpoint.md.
+#[tokio::test]
+#[should_panic(expected = "the voter copies nothing from the read replica")]
+async fn voter_below_the_retention_floor_copies_from_a_read_replica_without_a_leader() {
+    let has_copied = restart_voter_below_floor_of_read_replica().await.unwrap();
+    assert!(has_copied, "the voter copies nothing from the read replica");
 }

@@ -5,9 +5,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks, MemberList,
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, Generation, LastTasks,
+    MemberList,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -15,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::RemoteCluster;
-use super::{BackupWriter, COPY_UID_PREFIX, is_transient};
+use super::{BackupWriter, COPY_UID_PREFIX, download_task_state, is_transient};
 use crate::client::Client;
 use crate::signal::listen_for_termination;
 
@@ -178,6 +179,13 @@ impl Follower<'_> {
         let catalog = &self.writer.catalog;
         let pin_id = catalog.claim_directory(page.cluster_id, rand::random())?;
         last_tasks.check_page(&page, self.archive.get_end())?;
+        let first_uid = page.batches.first().map(|batch| batch.uid);
+        let gap_end = first_uid.filter(|uid| *uid > self.get_next_batch_uid());
+        let is_unverified_start = self.pin_id.is_none()
+            && (page.previous_digest.is_none() || catalog.has_recorded_fork()?);
+        if gap_end.is_some() || is_unverified_start {
+            check_task_history(catalog, cluster).await?;
+        }
         if let Some(membership) = page.membership
             && self.membership.as_ref().is_none_or(|stored| stored.members != membership.members)
         {
@@ -195,8 +203,7 @@ impl Follower<'_> {
         {
             cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
         }
-        let first_uid = page.batches.first().map(|batch| batch.uid);
-        if let Some(uid) = first_uid.filter(|uid| *uid > self.get_next_batch_uid()) {
+        if let Some(uid) = gap_end {
             self.record_gap(uid);
         }
         // A replay cannot pass the swap of a restored index, so the next undo needs a later generation.
@@ -224,6 +231,20 @@ impl Follower<'_> {
             *start != previous
         })
     }
+}
+
+/// Compares the directory with the cluster's task history, because no digest spans a gap.
+async fn check_task_history(catalog: &BackupCatalog, cluster: &RemoteCluster<'_>) -> Result<()> {
+    let last_tasks = LastTasks::from_directory(catalog)?;
+    if last_tasks.is_empty() {
+        return Ok(());
+    }
+    let manifest = cluster.open_backup().await?;
+    let task_state = download_task_state(cluster, &manifest).await;
+    cluster.close_backup(&manifest.location).await;
+    ensure!(!manifest.is_stale, "the node reaches no leader");
+    let (_, state) = Generation::new(manifest, &task_state?)?;
+    Ok(last_tasks.check_state(&state, false)?)
 }
 
 fn has_restoring_swap(batch: &ArchivedBatch) -> bool {

@@ -77,6 +77,16 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
     }
 }
 
+async fn download_task_state(
+    cluster: &RemoteCluster<'_>,
+    manifest: &BackupManifest,
+) -> Result<Vec<u8>> {
+    let mut task_state = Vec::new();
+    let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
+    cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
+    Ok(task_state)
+}
+
 struct BackupWriter {
     path: PathBuf,
     catalog: BackupCatalog,
@@ -129,9 +139,7 @@ impl BackupWriter {
             self.allows_stale || !manifest.is_stale,
             "the node reaches no leader and may lack acknowledged tasks; use another node, or --allow-stale"
         );
-        let mut task_state = Vec::new();
-        let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
-        cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
+        let task_state = download_task_state(cluster, &manifest).await?;
         let (generation, state) = Generation::new(manifest, &task_state)?;
         let generation = Generation { is_additional, ..generation };
         self.catalog.claim_directory(generation.cluster_id, rand::random())?;
