@@ -7,3 +7,5 @@
 - **Test:** `recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key`,
   `recreated_uid_authorizes_no_entry_of_the_deleted_key_from_version_3`.
 - **Cost:** a uid and a timestamp in each entry that has an API key.
+- **Limit:** an independent model tester confirmed that the bug remains in cluster version 2, whose entries must
+  have the same result on nodes of 0.2.0.

@@ -241,3 +241,43 @@ async fn cluster_update_without_a_majority_requires_the_master_key() -> Result<(
     client.get_json("/cluster").await?;
     client.get_json("/tasks").await.map(drop)
 }
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "a deleted key has read a newer document")]
+async fn deleted_key_reads_no_newer_document_without_a_majority() {
+    let search_with_deleted_key = async || -> Result<String> {
+        let (mut cluster, _) = start_cluster(5, &[]).await?;
+        let master = cluster.get_client(0);
+        let key = create_key(&master, &["search"], &["*"]).await?;
+        load_parts(&master).await?;
+        cluster.verify_convergence().await?;
+        cluster.terminate_node(0).await?;
+        let leader_index = cluster.wait_for_leader().await?;
+        let leader = cluster.get_client(leader_index);
+        let key_path = format!("/keys/{}", key["uid"].as_str().unwrap());
+        leader.send_json(Method::DELETE, &key_path, &json!({})).await?.into_success()?;
+        let documents = json!([{"id": 999_999, "name": "unreleased"}]);
+        leader.run_task(Method::POST, "/indexes/parts/documents", &documents).await?;
+        for node in cluster.list_other_nodes(&[0, leader_index]) {
+            cluster.kill_node(node);
+        }
+        // The restart ends its leadership, so it sends no log entries.
+        cluster.terminate_node(leader_index).await?;
+        cluster.start_node(leader_index)?;
+        cluster.start_node(0)?;
+        let path = format!("{SEARCH_PATH}?q=unreleased");
+        wait_until("node 0 has copied the batch", async || {
+            let request = master.build_request(Method::GET, &path).header("Lockstep-Read", "local");
+            let response = lockstep_verify::Response::receive(request).await?.into_success()?;
+            anyhow::ensure!(response["hits"] == documents, "{response}");
+            Ok(())
+        })
+        .await?;
+        cluster.kill_node(leader_index);
+        let client = replace_credential(&master, key["key"].as_str())?;
+        Ok(client.get(&path).await?.body["hits"].to_string())
+    };
+    let hits = search_with_deleted_key().await.unwrap();
+    assert!(!hits.contains("unreleased"), "a deleted key has read a newer document");
+}
