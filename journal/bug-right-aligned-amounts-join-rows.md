@@ -21,3 +21,7 @@ rows if the quote is in the first column, or if the last delimiter is between di
 **Regression.** An independent model tester of this fix found that `Golf,  Polo 2004` counted as a right-aligned
 amount, which refused a valid file. An amount now has no lowercase letter. Test:
 `two_spaces_before_prose_are_no_padding`.
+
+That rule was too wide: another tester joined 502 rows beside `Fr. 12.50`. Text now counts as prose only if it has
+three lowercase letters in a row, and does not end in two decimals. Test:
+`right_aligned_amounts_with_a_lowercase_currency_do_not_hide_joined_rows`.

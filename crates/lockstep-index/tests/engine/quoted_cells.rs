@@ -373,3 +373,13 @@ fn two_spaces_before_prose_are_no_padding() {
     let payload = "id,text,price\nOC 90,\"Fits Golf,  Polo 2004\nHeight: 52,9\",12.50\n";
     assert_eq!(ingest_payload(CSV, payload).unwrap().len(), 1);
 }
+
+#[test]
+fn right_aligned_amounts_with_a_lowercase_currency_do_not_hide_joined_rows() {
+    for amount in ["Fr. 12.50", "kr 125", "zł 12", "Euro 12.50"] {
+        let rows = format!("Nut,B,   {amount}\n").repeat(500);
+        let payload =
+            format!("name,id,price\n\"Hose,A1,   {amount}\n{rows}Pipe 3/4\",A2,   {amount}\n");
+        assert_refused(&payload, "probably not closed", 2);
+    }
+}

@@ -263,9 +263,16 @@ impl RowParser {
 /// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
 /// negative amount has a parenthesis in place of the last one, and a right-aligned one has none.
 fn is_padded(text: &[u8]) -> bool {
-    matches!(text, [b' '] | [b' ', .., b' '])
-        || (matches!(text, [b' ', .., b')'] | [b' ', b' ', .., b'0'..=b'9'])
-            && !text.iter().any(u8::is_ascii_lowercase))
+    match text {
+        [b' '] | [b' ', .., b' '] => true,
+        [b' ', b' ', .., b'.' | b',', b'0'..=b'9', b'0'..=b'9'] => true,
+        // A currency such as `kr` is shorter than most words.
+        [b' ', b' ', .., b'0'..=b'9'] => {
+            !text.windows(3).any(|it| it.iter().all(u8::is_ascii_lowercase))
+        }
+        [b' ', .., b')'] => !text.iter().any(u8::is_ascii_lowercase),
+        _ => false,
+    }
 }
 
 /// Counts the commas between digits, except in the first word, which may be an id and a size.

@@ -122,3 +122,11 @@ fn a_late_filter_reads_a_late_object_below_a_dotted_key() {
     let expected = Some(create_row(1, r#""q":{"supplier":"east"}"#));
     assert_eq!(document, expected, "the filter read an outdated member");
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the repeat failed")]
+fn a_repeated_flat_row_succeeds_below_a_filter_and_a_newer_object() {
+    let writes = [r#""p.net":102,"p.gross":2"#, FREE_PART_DELETION, r#""p":{"net":104,"gross":4}"#];
+    assert_repeats_change_nothing(&writes, &[1]);
+}
