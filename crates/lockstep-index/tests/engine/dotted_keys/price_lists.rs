@@ -31,7 +31,9 @@ fn a_late_dotted_key_applies_below_a_sibling_of_version_2() {
 /// Applies `writes` at the versions from 1 on, and then those with `repeated_versions` again.
 fn assert_repeats_change_nothing(writes: &[&str], repeated_versions: &[usize]) {
     let engine = create_upgraded_engine(&[], &[]);
-    engine.apply_task(Task::update_settings(json!({ "filterableAttributes": ["p.net"] })));
+    engine.apply_task(Task::update_settings(
+        json!({ "filterableAttributes": ["p.net", "supplier"] }),
+    ));
     let apply_write = |version: usize| {
         engine.apply_task(create_task(1, writes[version - 1]).with_version(version)).error
     };
@@ -127,6 +129,10 @@ fn a_late_filter_reads_a_late_object_below_a_dotted_key() {
 #[test]
 #[should_panic(expected = "the repeat failed")]
 fn a_repeated_flat_row_succeeds_below_a_filter_and_a_newer_object() {
-    let writes = [r#""p.net":102,"p.gross":2"#, FREE_PART_DELETION, r#""p":{"net":104,"gross":4}"#];
+    let writes = [
+        r#""supplier":"north","p.net":102,"p.gross":2"#,
+        FREE_PART_DELETION,
+        r#""supplier":"north","p":{"net":104,"gross":4},"stock":5"#,
+    ];
     assert_repeats_change_nothing(&writes, &[1]);
 }
