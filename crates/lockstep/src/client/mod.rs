@@ -85,11 +85,21 @@ impl Client {
     /// first that responds. A paused or removed node would hold a request for its whole timeout.
     /// Returns whether it has found a fresh node among several.
     pub async fn select_responsive_url(&self, first_index: usize) -> bool {
+        self.select_url_among(first_index..first_index + self.urls.len()).await
+    }
+
+    /// Directs later requests to another node than the one at `failed_index`, even if only that one is fresh.
+    pub async fn skip_failed_url(&self, failed_index: usize) {
+        self.select_url_among(failed_index + 1..failed_index + self.urls.len()).await;
+    }
+
+    async fn select_url_among(&self, indexes: std::ops::Range<usize>) -> bool {
+        let first_index = indexes.start;
         let probe_node = |index| {
             let probe = self.build_request(index, Method::GET, "/health/fresh");
             probe.timeout(PROBE_TIMEOUT).send().map_ok(move |response| (index, response.status()))
         };
-        let indexes = (first_index..first_index + self.urls.len()).filter(|_| self.urls.len() > 1);
+        let indexes = indexes.filter(|_| self.urls.len() > 1);
         let mut probes = FuturesOrdered::from_iter(indexes.map(probe_node));
         let mut responsive_index = None;
         while let Some(result) = probes.next().await {

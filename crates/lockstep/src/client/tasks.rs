@@ -166,7 +166,7 @@ impl<'a> TaskSubmitter<'a> {
             }
             eprintln!("Retrying: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
-            self.client.select_responsive_url(attempt + 1).await;
+            self.client.skip_failed_url(attempt).await;
         }
     }
 }

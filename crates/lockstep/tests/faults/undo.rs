@@ -353,3 +353,33 @@ async fn commands_send_at_most_one_request_to_a_failed_first_url() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_retry_leaves_a_failed_node_for_one_that_is_not_fresh() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (failed, stale) =
+        (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
+    let urls = format!("http://{},http://{}", failed.local_addr()?, stale.local_addr()?);
+    // Answers the health checks, and closes the connections of `request_count` other requests.
+    let wait_for_requests =
+        async |listener: &TcpListener, health_status, mut request_count: usize| {
+            while request_count > 0 {
+                let (mut connection, mut line) =
+                    (BufReader::new(listener.accept().await?.0), String::new());
+                connection.read_line(&mut line).await.ok();
+                if line.starts_with("GET /health") {
+                    let response = format!("HTTP/1.1 {health_status}\r\nConnection: close\r\n\r\n");
+                    connection.write_all(response.as_bytes()).await.ok();
+                } else if !line.is_empty() {
+                    request_count -= 1;
+                }
+            }
+            anyhow::Ok(())
+        };
+    let arguments = ["backup", &get_backup_path(&cluster), "--url", &urls];
+    tokio::select! {
+        result = wait_for_requests(&stale, "503 Service Unavailable", 1) => result,
+        _ = wait_for_requests(&failed, "200 OK", 2) => anyhow::bail!("the retry went to the failed node"),
+        _ = cluster.run_command(&arguments) => anyhow::bail!("the command has ended without a retry"),
+    }
+}

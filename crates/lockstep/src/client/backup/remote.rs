@@ -47,7 +47,7 @@ impl<'a> RemoteCluster<'a> {
         eprintln!("Retrying: {error:#}");
         self.request_timeout = MAX_REQUEST_TIMEOUT.min(self.request_timeout * 2);
         tokio::time::sleep(RETRY_INTERVAL).await;
-        self.client.select_responsive_url(self.url_index.get() + 1).await;
+        self.client.skip_failed_url(self.url_index.get()).await;
     }
 
     pub async fn open_backup(&self) -> Result<BackupManifest> {
