@@ -11,3 +11,5 @@
 **Test.** `a_late_row_does_not_replay_the_siblings_of_its_key`.
 
 **Limit.** A late `POST` or deletion, or an object with a top-level dotted key beside it, still replays all newer keys.
+
+**Cost.** The effect on other writes was not measured. The same commit changes the stamp format of cluster version 3.

@@ -11,3 +11,5 @@
 **Test.** `a_repeated_write_succeeds_below_a_filter_that_deleted_its_object`.
 
 **Limit.** An array is still hashed as a whole.
+
+**Cost.** The effect on other writes was not measured. The same commit changes the stamp format of cluster version 3.

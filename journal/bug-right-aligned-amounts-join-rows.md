@@ -25,3 +25,5 @@ amount, which refused a valid file. An amount now has no lowercase letter. Test:
 That rule was too wide: another tester joined 502 rows beside `Fr. 12.50`. Text now counts as prose only if it has
 three lowercase letters in a row, and does not end in two decimals. Test:
 `right_aligned_amounts_with_a_lowercase_currency_do_not_hide_joined_rows`.
+
+**Cost.** A valid multi-line cell whose lines look like rows with right-aligned amounts is refused. Speed was not measured.
