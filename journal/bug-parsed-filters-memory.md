@@ -27,3 +27,5 @@ Counting conditions while parsing was rejected on paper: it bounds only the firs
 ([bug-large-reads-block-other-keys.md](bug-large-reads-block-other-keys.md)).
 An independent model tester sent 60 searches with filters of 0.84 MB at once, at a load average of about 150. Ten got 503
 in both runs. Release 0.2.0 answered all in 0.9 s.
+At a load average of about 75, with default flags and three alternating runs each, both builds answered all 60:
+0.2.0 in 0.61-0.69 s, and d2dd28f in 1.47-1.63 s. The 503 is the 5 s limit of a waiting search.

@@ -17,5 +17,4 @@ the index has `14` but not `14.0000`, as after an import by 0.2.0.
 **Cost.** Such an index needs `--map id=id:number`. The check takes one read per 500 padded ids, and is
 skipped for a key that cannot read documents.
 
-**Open.** In other text columns, 14 under `0.0000` is `14` beside `13.0460`
-(`an_integer_in_a_string_column_keeps_the_decimals_of_its_format` is expected to fail).
+Other text columns had [a related bug](bug-workbook-integer-in-text-column.md).

@@ -431,14 +431,34 @@ async fn the_text_of_a_string_column_does_not_depend_on_other_rows() -> Result<(
 }
 
 #[tokio::test]
-#[should_panic(expected = "an integer lost the decimals of its format")]
-async fn an_integer_in_a_string_column_keeps_the_decimals_of_its_format() {
-    let shop = Shop::start().await.unwrap();
-    let workbook = build_formatted_workbook(1, "0.0000", [14.0, 13.046]).unwrap();
-    shop.import("a.xlsx", workbook, "--index new --map price=price:string").await.unwrap();
-    let values = shop.list_values("new", "price").await.unwrap();
-    assert_eq!(values[1], "13.0460");
-    assert_eq!(values[0], "14.0000", "an integer lost the decimals of its format");
+async fn an_integer_in_a_string_column_keeps_the_decimals_of_its_format() -> Result<()> {
+    let shop = Shop::start().await?;
+    for (format_code, other_price, suffix, expected) in [
+        ("0.0000", 13.046, ":string", json!(["14.0000", "13.0460"])),
+        ("0.00", 13.0, ":string", json!(["14.00", "13.00"])),
+        ("0.##", 13.5, ":string", json!(["14", "13.5"])),
+        ("0.000", 13.0, "", json!([14, 13])),
+    ] {
+        let workbook = build_formatted_workbook(1, format_code, [14.0, other_price])?;
+        let flags = format!("--index new --replace --map price=price{suffix}");
+        shop.import("a.xlsx", workbook, &flags).await?;
+        assert_eq!(shop.list_values("new", "price").await?, expected, "{format_code}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_integer_beside_text_keeps_the_decimals_of_its_format_unless_it_is_an_id() -> Result<()>
+{
+    let (shop, format) = (Shop::start().await?, Format::new().set_num_format("0.00"));
+    let workbook = build_workbook(|sheet| {
+        sheet.write_row_with_format(1, 0, [14.0, 14.0], &format)?;
+        Ok(sheet.write_row(2, 0, ["A1", "A1"])?)
+    })?;
+    shop.import("a.xlsx", workbook, "--index new --map price=code").await?;
+    assert_eq!(shop.list_values("new", "code").await?, json!(["14.00", "A1"]));
+    assert_eq!(shop.list_values("new", "id").await?, json!(["14", "A1"]));
+    Ok(())
 }
 
 #[tokio::test]

@@ -172,13 +172,19 @@ fn read_values(
             value => drop(cells.rows.entry(row).or_default().insert(column, value)),
         }
     }
+    let header_row = cells.rows.keys().next().copied();
+    for (row, (column, _), text, _) in &padded_integers {
+        if Some(*row) != header_row && Some(*column) != code_columns.key_column {
+            cells.padded_decimals.insert((*row, *column), text.clone());
+            cells.formatted_columns.entry(*column).or_default();
+        }
+    }
     // The id 14 is `14.0000` under `0.0000`, and 14 under the default number format `0.00`. Beside
     // fractions, that format may be a mask: the check of ids then refuses `14.00`.
     padded_integers.retain(|(_, column_format, text, _)| {
         has_mask_decimals(text) || fraction_formats.contains(column_format)
     });
     masked_cells.extend(padded_integers);
-    let header_row = cells.rows.keys().next().copied();
     for (row, column_format, text, kind) in masked_cells {
         let (column, has_fraction) = (column_format.0, fraction_formats.contains(&column_format));
         let is_key = code_columns.key_column == Some(column);
