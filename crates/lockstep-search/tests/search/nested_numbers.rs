@@ -20,14 +20,29 @@ fn run_restricted_search(engine: &TestEngine, body: &Value, excluded: &[&str]) -
 
 #[test]
 fn answers_with_exclusions_equal_those_of_an_index_without_the_attributes() {
+    compare_answers_with_exclusions(ENGINE_VERSION);
+}
+
+#[test]
+fn answers_with_exclusions_in_an_upgraded_index_equal_those_of_a_new_index() {
+    compare_answers_with_exclusions(2);
+}
+
+/// The index with the excluded attributes is created by `engine_version`.
+fn compare_answers_with_exclusions(engine_version: u32) {
     const DOCUMENT_COUNT: u64 = 6000;
     let settings = json!({"filterableAttributes": ["name"], "pagination": {"maxTotalHits": 9000}});
-    let [full, visible] = [(); 2].map(|()| TestEngine::with_index(settings.clone(), json!([])));
+    let [mut full, visible] = [engine_version, ENGINE_VERSION]
+        .map(|version| TestEngine::with_engine_version(version, settings.clone(), json!([])));
+    full.engine_version = ENGINE_VERSION;
     let random = &mut Random::from_key(&[1]);
     for (round, stride) in [1, 3, 40, 700, 2, 11].into_iter().enumerate() {
         let create_documents = |id: u64| {
             let [sku, cost, own, other] =
-                [(); 4].map(|()| [2, 4, 471, 4711, 4712][random.sample_below(5) as usize]);
+                [(); 4].map(|()| match random.sample_below(1000) as usize {
+                    0 => 8150,
+                    sample => [2, 4, 471, 4711, 4712][sample % 5],
+                });
             let name = ["bolt", "nut"][id as usize % 2];
             let document =
                 json!({"id": id, "name": name, "offers": [{"sku": sku}], "prices": {"42": own}});
@@ -45,7 +60,7 @@ fn answers_with_exclusions_equal_those_of_an_index_without_the_attributes() {
         if round == 4 {
             full.engine.run_pending_merges(|| {}).unwrap();
         }
-        for query in ["4711", "471", "2 nut", "bolt 4 2", "nut -\"2\""] {
+        for query in ["8150", "815", "4711", "471", "2 nut", "bolt 4 2", "nut -\"2\""] {
             for attributes in [json!(null), json!(["name", "*sku"]), json!(["name", "prices*"])] {
                 let body = json!({"q": query, "attributesToSearchOn": attributes, "facets": ["name"], "hitsPerPage": 50, "showRankingScore": true});
                 let expected = run_restricted_search(&visible, &body, &[]);
@@ -71,10 +86,13 @@ fn a_number_in_an_excluded_attribute_matches_under_no_spelling_of_its_path() {
         {"id": 5, "prices.*": 555},
         {"id": 6, "prices": [[{"42.cost": 555}]]},
     ]);
-    let engine = TestEngine::with_index(json!({}), documents);
     let excluded = ["prices.*", "!prices.42", "prices.42.cost"];
-    let response = run_restricted_search(&engine, &json!({"q": "555"}), &excluded);
-    assert_eq!(get_ids(&response["hits"]), [1]);
+    for engine in
+        [create_upgraded_index(documents.clone()), TestEngine::with_index(json!({}), documents)]
+    {
+        let response = run_restricted_search(&engine, &json!({"q": "555"}), &excluded);
+        assert_eq!(get_ids(&response["hits"]), [1]);
+    }
 }
 
 #[test]
@@ -132,18 +150,14 @@ fn create_upgraded_index(documents: Value) -> TestEngine {
     engine
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a visible number is not found")]
 fn an_excluded_attribute_hides_no_number_beside_it_in_an_upgraded_index() {
     let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": 4711, "cost": 5}]}]));
     let response = run_restricted_search(&engine, &json!({"q": "4711"}), &["offers.cost"]);
     assert_eq!(get_ids(&response["hits"]), [1], "a visible number is not found");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the part number is not found")]
 fn a_nested_part_number_matches_without_its_point_in_an_upgraded_index() {
     let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": "777.12"}]}]));
     assert_eq!(engine.search_ids(json!({"q": "77712"})), [1], "the part number is not found");

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 thread_local!(static MAY_WAIT: Cell<bool> = const { Cell::new(true) });
 
-pub(super) struct BuildCell<T> {
+pub(crate) struct BuildCell<T> {
     value: OnceLock<T>,
     /// Held during the build.
     lock: Arc<Mutex<()>>,

@@ -193,7 +193,10 @@ impl SectionCorrections {
 
 /// Concatenates the results of `map_part` for consecutive parts of `documents`. Starts its own
 /// threads: a thread of a work-stealing pool could wait for the `BuildCell` that it is initializing.
-fn map_parts<T: Send>(documents: &Bitmap, map_part: impl Fn(&[u32]) -> Vec<T> + Sync) -> Vec<T> {
+pub(crate) fn map_parts<T: Send>(
+    documents: &Bitmap,
+    map_part: impl Fn(&[u32]) -> Vec<T> + Sync,
+) -> Vec<T> {
     let (ordinals, map_part) = (documents.to_vec(), &map_part);
     let part_length = ordinals.len().div_ceil(MAX_THREAD_COUNT).max(MIN_DOCUMENTS_PER_THREAD);
     std::thread::scope(|scope| {

@@ -8,10 +8,12 @@ use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_codec::sorted_arrays::mark_members;
 
+use super::derived_paths::TermsCell;
 use super::overlay::Layer;
 use super::table::{FieldTerms, Ordinals};
-use super::term::{encode_word, iterate_completions};
-use super::{ScalarOverlay, ScalarTable};
+use super::term::{encode_word, iterate_completions, iterate_term_ranges};
+use super::{ScalarOverlay, ScalarRules, ScalarTable};
+use crate::SegmentView;
 
 /// The ordinals of more terms than this are sorted into one run.
 const MAX_RUN_COUNT: usize = 16;
@@ -49,6 +51,8 @@ pub struct ScalarMatch<'a> {
     is_exact: bool,
     term: u64,
     base: Option<&'a FieldTerms>,
+    /// Has the paths of `base`, if that stores none.
+    derived_base: Option<TermsCell>,
     layers: &'a [Arc<Layer>],
     runs: Vec<Run<'a>>,
 }
@@ -70,7 +74,15 @@ pub(crate) fn find_matches<'a>(
         let field_name = pair.as_ref().map_any(|left| left.0, |right| right.0).into_left();
         let (base, layers) = pair.map_any(|left| left.1, |right| &right.1[..]).left_and_right();
         let layers = layers.unwrap_or_default();
-        let mut found = ScalarMatch { field_name, is_exact, term, base, layers, runs: Vec::new() };
+        let mut found = ScalarMatch {
+            field_name,
+            is_exact,
+            term,
+            base,
+            derived_base: None,
+            layers,
+            runs: Vec::new(),
+        };
         for (terms, newer_layers) in found.iterate_sources() {
             let ordinal_lists = found.iterate_ordinal_lists(terms);
             let (start, runs) = (found.runs.len(), &mut found.runs);
@@ -102,20 +114,33 @@ impl<'a> ScalarMatch<'a> {
     }
 
     /// Iterates over the ordinals of each term in `terms` that matches the word.
-    fn iterate_ordinal_lists(
+    fn iterate_ordinal_lists<'t>(
         &self,
-        terms: &'a FieldTerms,
-    ) -> impl Iterator<Item = Ordinals<'a>> + use<'a> {
-        let Self { is_exact, term, .. } = *self;
-        let exact_range = is_exact.then_some(term..term + 1).into_iter();
-        let ranges = exact_range.chain(iterate_completions(term).take_while(move |_| !is_exact));
+        terms: &'t FieldTerms,
+    ) -> impl Iterator<Item = Ordinals<'t>> + use<'t> {
+        let ranges = iterate_term_ranges(self.term, self.is_exact);
         ranges.flat_map(|range| terms.iterate_terms(range)).map(|(_, ordinals)| ordinals)
     }
 
+    /// Derives the paths of nested values if the section of `segment`, which has this match, stores
+    /// none. Must precede [`Self::iterate_paths`] and [`Self::find_path_documents`].
+    pub fn load_paths(&mut self, segment: &SegmentView, rules: ScalarRules) {
+        let paths = segment.scalars.reader.derived_paths.get(self.field_name);
+        self.derived_base = paths.zip(self.base).map(|(paths, base)| {
+            paths.load_terms((segment, rules), (self.field_name, base), (self.term, self.is_exact))
+        });
+    }
+
+    /// Iterates over the terms with their paths, oldest first, and the documents that they replace.
+    fn iterate_path_sources(&self) -> impl Iterator<Item = (&FieldTerms, Option<&Bitmap>)> {
+        let base = self.derived_base.as_ref().map_or(self.base, |cell| cell.get());
+        let layers = self.layers.iter().map(|layer| (&layer.terms, Some(&layer.documents)));
+        base.map(|terms| (terms, None)).into_iter().chain(layers)
+    }
+
     /// Iterates over the paths nested in the field that have or once had the word, with repeats.
-    /// There is at least one, unless the field stores no paths.
-    pub fn iterate_paths(&self) -> impl Iterator<Item = &'a str> {
-        let paths = self.iterate_sources().flat_map(|(terms, _)| &terms.paths);
+    pub fn iterate_paths(&self) -> impl Iterator<Item = &str> {
+        let paths = self.iterate_path_sources().flat_map(|(terms, _)| &terms.paths);
         paths
             .filter(|(_, terms)| self.iterate_ordinal_lists(terms).next().is_some())
             .map(|(path, _)| path.as_str())
@@ -124,8 +149,7 @@ impl<'a> ScalarMatch<'a> {
     /// Returns the documents that have the word at `path`, which is one of [`Self::iterate_paths`].
     pub fn find_path_documents(&self, path: &str) -> Bitmap {
         let (mut documents, mut ordinals) = (Bitmap::new(), Vec::new());
-        let layers = self.layers.iter().map(|layer| (&layer.terms, Some(&layer.documents)));
-        for (terms, replaced) in self.base.map(|terms| (terms, None)).into_iter().chain(layers) {
+        for (terms, replaced) in self.iterate_path_sources() {
             replaced.inspect(|&replaced| documents -= replaced);
             for list in
                 terms.paths.get(path).into_iter().flat_map(|it| self.iterate_ordinal_lists(it))

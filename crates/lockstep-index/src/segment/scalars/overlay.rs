@@ -40,7 +40,10 @@ impl ScalarOverlay {
     /// Replaces the terms of the fields in `patches`, whose ordinals must ascend.
     pub fn add_patches(overlay: &mut Arc<Self>, schema: &Schema, patches: &impl PatchList) {
         // No patch changes the primary key.
-        let Some(rules) = ScalarRules::from_schema(schema, "") else { return };
+        let Some(rules) = ScalarRules::new(&schema.settings, "").map(ScalarRules::with_paths)
+        else {
+            return;
+        };
         let read_chunk = |indexes: Range<u32>| {
             let mut collector = TermCollector::<(Vec<u32>, FieldEntries)>::default();
             for patch in patches.iterate_patches(indexes.start as usize..indexes.end as usize) {

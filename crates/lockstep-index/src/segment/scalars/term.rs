@@ -65,6 +65,12 @@ pub(super) fn iterate_completions(term: u64) -> impl Iterator<Item = Range<u64>>
         .take_while(|terms| terms.end <= FALSE_TERM)
 }
 
+/// Iterates over `term` itself with `is_exact`, and otherwise over its completions.
+pub(super) fn iterate_term_ranges(term: u64, is_exact: bool) -> impl Iterator<Item = Range<u64>> {
+    let exact_range = is_exact.then_some(term..term + 1).into_iter();
+    exact_range.chain(iterate_completions(term).take_while(move |_| !is_exact))
+}
+
 /// A string counts only as a price with two decimals, which a CSV column without a type holds.
 #[inline]
 fn encode_string(text: &str) -> Option<u64> {
@@ -148,6 +154,11 @@ impl<'a> ScalarRules<'a> {
     pub(crate) fn from_schema(schema: &'a Schema, primary_key: &'a str) -> Option<Self> {
         let rules = Self::new(&schema.settings, primary_key)?;
         Some(Self { stores_paths: schema.analyzer_version >= 3, ..rules })
+    }
+
+    /// Returns the rules for terms in memory, which have paths under every analyzer.
+    pub(super) fn with_paths(self) -> Self {
+        Self { stores_paths: true, ..self }
     }
 
     #[inline]

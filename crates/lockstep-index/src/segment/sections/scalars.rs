@@ -48,7 +48,7 @@ impl SectionFormat for ScalarTable {
     }
 
     fn merge(
-        _: SegmentBuilder,
+        builder: SegmentBuilder,
         source: &MergeSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
@@ -56,6 +56,7 @@ impl SectionFormat for ScalarTable {
             .inputs
             .iter()
             .flat_map(|input| input.scalar_overlay.list_field_names(&input.scalars.reader));
+        let rules = ScalarRules::from_schema(builder.schema, builder.primary_key);
         let merge_field = |name: &str| {
             let mut entries = FieldEntries::default();
             for (index, input) in source.inputs.iter().enumerate() {
@@ -68,6 +69,9 @@ impl SectionFormat for ScalarTable {
                     map_ordinal,
                     &mut entries,
                 );
+            }
+            if !rules.is_some_and(|rules| rules.stores_paths) {
+                entries.remove_paths();
             }
             entries.merge_runs();
             (name.to_owned(), entries)

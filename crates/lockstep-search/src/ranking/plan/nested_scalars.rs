@@ -1,9 +1,9 @@
 //! Restricts the numbers nested in prices, offers and stock to the attributes that a search covers.
 //!
-//! The index has one field, such as `offers.*`, for all of them, and from analyzer 3 also their paths.
-//! If `attributesToSearchOn` selects a part of a field without paths, or of a path that stands for
-//! many keys, the stored documents decide which matches are in that part. A number that too many
-//! documents have there is left out, and the answer is degraded.
+//! The index has one field, such as `offers.*`, for all of them, and also their paths. If
+//! `attributesToSearchOn` selects a part of a path that stands for many keys, the stored documents
+//! decide which matches are in that part. A number that too many documents have there is left out, and
+//! the answer is degraded.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -44,7 +44,7 @@ pub(crate) struct NestedScalarFilter<'a> {
     /// The results of `find_role`, by path.
     roles: RefCell<HashMap<String, AttributeRole>>,
     work: WorkContext,
-    /// By field or path, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
+    /// By path, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
     are_frequent: RefCell<HashMap<(String, String, bool), bool>>,
     error: Cell<Option<WorkError>>,
 }
@@ -68,19 +68,33 @@ impl<'a> NestedScalarFilter<'a> {
     }
 
     /// Counts the live documents of the whole index, so that all replicas decide alike.
-    fn is_frequent(&self, field_name: &str, (word, is_prefix): (&str, bool)) -> bool {
-        let key = (field_name.to_owned(), word.to_owned(), is_prefix);
+    fn is_frequent(&self, field_name: &str, path: &str, (word, is_prefix): (&str, bool)) -> bool {
+        let key = (path.to_owned(), word.to_owned(), is_prefix);
         *self.are_frequent.borrow_mut().entry(key).or_insert_with(|| {
             let mut candidates = self.index.segments().iter().flat_map(|segment| {
                 let matches = segment.find_scalar_matches(word, is_prefix).into_iter();
-                matches.flat_map(|it| list_live_documents(segment, &it, field_name))
+                matches.filter(|it| it.field_name == field_name).flat_map(|mut found| {
+                    found.load_paths(segment, self.get_rules());
+                    list_live_documents(segment, &found, path)
+                })
             });
             candidates.nth(MAX_CANDIDATE_COUNT).is_some()
         })
     }
 
+    fn get_rules(&self) -> ScalarRules<'a> {
+        ScalarRules::new(self.index.settings(), self.index.primary_key().unwrap_or_default())
+            .expect("an index with a scalar match has scalar rules")
+    }
+
     fn is_selected(&self, path: &str) -> bool {
         self.patterns.is_none_or(|patterns| patterns.iter().any(|it| selects_path(it, path)))
+    }
+
+    /// Whether the request can select an attribute that is nested in `parent`.
+    fn may_select_within(&self, parent: &str) -> bool {
+        self.is_selected(&[parent, ANY_KEY_SUFFIX].concat())
+            || self.patterns.into_iter().flatten().any(|it| may_select_nested(it, parent))
     }
 
     /// Whether `path` stands for many attributes, and the request does not select all of them.
@@ -101,7 +115,7 @@ impl<'a> NestedScalarFilter<'a> {
     pub fn select_documents(
         &self,
         segment: &SegmentView,
-        found: &ScalarMatch<'_>,
+        found: &mut ScalarMatch<'_>,
         (word, is_prefix): (&str, bool),
         scope: Scope,
     ) -> Option<Vec<u32>> {
@@ -113,11 +127,15 @@ impl<'a> NestedScalarFilter<'a> {
         if scope == Scope::All && is_wholly_searched(&found.field_name) {
             return None;
         }
-        let mut paths = Vec::from_iter(found.iterate_paths());
-        if paths.is_empty() {
-            paths.push(found.field_name);
+        let Some(parent) = found.field_name.strip_suffix(ANY_KEY_SUFFIX) else {
+            return (!is_searched(&found.field_name)).then(Vec::new);
+        };
+        if !self.may_select_within(parent) {
+            return Some(Vec::new());
         }
-        if paths.iter().all(is_wholly_searched) {
+        found.load_paths(segment, self.get_rules());
+        let paths = Vec::from_iter(found.iterate_paths());
+        if !paths.is_empty() && paths.iter().all(is_wholly_searched) {
             return None;
         }
         let mut documents = Bitmap::new();
@@ -144,7 +162,7 @@ impl<'a> NestedScalarFilter<'a> {
         (word, is_prefix): (&str, bool),
     ) -> Vec<u32> {
         let parent = path.strip_suffix(ANY_KEY_SUFFIX).unwrap_or(path);
-        if self.is_frequent(path, (word, is_prefix)) {
+        if self.is_frequent(found.field_name, path, (word, is_prefix)) {
             return Vec::new();
         }
         let has_word = |value: FlatValue<'_>| {
@@ -160,8 +178,7 @@ impl<'a> NestedScalarFilter<'a> {
             })
         };
         // A value of the text section would match only where another key makes the document a candidate.
-        let rules =
-            ScalarRules::new(self.index.settings(), self.index.primary_key().unwrap_or_default());
+        let rules = self.get_rules();
         let (mut ordinals, mut buffer, mut flattener) =
             (list_live_documents(segment, found, path), Vec::new(), Flattener::new());
         ordinals.retain(|&ordinal| {
@@ -173,7 +190,7 @@ impl<'a> NestedScalarFilter<'a> {
             self.error.set(self.work.charge_units(units).err());
             flattener.flatten(document).iter().any(|field| {
                 has_word(field.value)
-                    && rules.is_some_and(|rules| rules.contains_value(&field))
+                    && rules.contains_value(&field)
                     && is_path_within(field.path, parent)
                     && self.is_selected(field.path)
             })
