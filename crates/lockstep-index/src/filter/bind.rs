@@ -208,14 +208,14 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             }
         }
         let field = self.scope.open_field(ColumnKind::Values, path);
-        match objects {
+        self.scope.normalize_timestamps(match objects {
             Some(objects) => field.restrict_elements(ElementRestriction::new(
                 path,
                 arrays.into_values(),
                 objects,
             )),
             None => field,
-        }
+        })
     }
 }
 

@@ -131,7 +131,9 @@ fn check_negations(
     match expression {
         Expression::Condition { path, .. } => {
             let mut segments = index.segments().iter();
-            if !is_negated || segments.any(|it| FieldView::new(it, path).exists_in(it.live())) {
+            if !is_negated
+                || segments.any(|it| FieldView::open_stored(it, path).exists_in(it.live()))
+            {
                 return Ok(());
             }
             let message = format!(

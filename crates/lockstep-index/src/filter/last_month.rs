@@ -8,7 +8,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::Range;
 
 use super::condition::{Condition, Literal, compare_to_range, remove_codes, to_range};
-use crate::columns::{Column, LAST_MONTH_PREFIX, normalize_last_month_timestamp};
+use crate::columns::{Column, normalize_last_month_timestamp};
 
 impl Condition {
     fn has_last_month_literal(&self) -> bool {
@@ -30,8 +30,7 @@ impl Condition {
             Self::In(literals) => literals.iter().filter_map(get_instant).collect(),
             _ => HashSet::new(),
         };
-        let prefix = LAST_MONTH_PREFIX.as_bytes();
-        let codes = column.find_strings(|text| text[..text.len().min(prefix.len())].cmp(prefix));
+        let codes = column.find_last_month_codes();
         let text_matches: HashSet<_> =
             ranges.iter().flat_map(|it| it.start.max(codes.start)..it.end.min(codes.end)).collect();
         let is_match = |&code: &u32| {

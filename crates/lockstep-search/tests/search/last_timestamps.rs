@@ -1,5 +1,7 @@
 //! Timestamps on 9999-12-31, which many systems use for "no end".
 
+use itertools::iproduct;
+use lockstep_bench::workload::Random;
 use lockstep_types::{ENGINE_VERSION, WriteMethod};
 use serde_json::{Value, json};
 
@@ -75,9 +77,65 @@ fn timestamps_of_the_year_9999_are_sorted_by_instant() {
     assert_sorted_by_instant(&create_engine(ENGINE_VERSION));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the timestamps are not sorted by instant")]
 fn timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index() {
     assert_sorted_by_instant(&create_engine(2));
+}
+
+#[test]
+fn an_upgraded_index_sorts_and_counts_timestamps_like_a_new_one() {
+    let paths = ["until", "offers", "price"];
+    let settings = json!({"filterableAttributes": paths, "sortableAttributes": paths, "searchableAttributes": ["name"]});
+    let engines = [2, ENGINE_VERSION].map(|version| {
+        let mut engine = TestEngine::with_engine_version(version, settings.clone(), json!([]));
+        engine.engine_version = ENGINE_VERSION;
+        engine
+    });
+    let random = &mut Random::from_key(&[1]);
+    for (round, stride) in [1, 900, 7, 2, 300].into_iter().enumerate() {
+        let create_document = |id: usize| {
+            let [until, first, second] = [(); 3].map(|()| match random.sample_below(15) as usize {
+                12 => Value::Null,
+                13 => json!(id % 3),
+                14 => json!(["7", "9999-12-31", "never"][id % 3]),
+                index => json!(TIMESTAMPS[index].0),
+            });
+            let offers = json!([{"shop": 1, "until": first}, {"shop": 2, "until": second}]);
+            json!({"id": id, "name": "bolt", "price": id % 50, "until": until, "offers": offers})
+        };
+        let documents: Value =
+            (0..6000 + round * 100).step_by(stride).map(create_document).collect();
+        for engine in &engines {
+            engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.to_string());
+            engine.delete_documents(INDEX_UID, format!("[{round}]"));
+        }
+        if round == 3 {
+            engines[0].engine.run_pending_merges(|| {}).unwrap();
+        }
+        let filters = [
+            "",
+            "price < 40",
+            "until > '9999-12-31T22:10:00Z'",
+            "until = '9999-12-31T22:00:00Z'",
+            "offers.{shop = 1 AND until > '9999-12-31T00:00:00Z'}",
+        ];
+        let parameters = [
+            ("sort", json!(["until:asc"])),
+            ("sort", json!(["until:desc", "price:asc"])),
+            ("sort", json!(["offers.until:asc"])),
+            ("facets", json!(["until", "offers.until", "price"])),
+            ("distinct", json!("until")),
+        ];
+        for (query, filter, (name, value), offset) in
+            iproduct!(["", "bolt"], filters, parameters, [0, 900])
+        {
+            let body = json!({"q": query, "filter": filter, name: value, "offset": offset, "attributesToRetrieve": ["id"]});
+            let [actual, expected] = engines.each_ref().map(|engine| {
+                let mut response = engine.run_search(body.clone()).unwrap();
+                response["processingTimeMs"].take();
+                response
+            });
+            assert_eq!(actual, expected, "{body} in round {round}");
+        }
+    }
 }

@@ -78,7 +78,7 @@ impl Anchor {
 
     /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
     pub(super) fn get_table(&self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
-        let (cache, key) = (&segment.columns().caches.tables, (self.key, column.record.offset));
+        let (cache, key) = (&column.owner.caches.tables, (self.key, column.record.offset));
         let live_set_id = segment.live.log.id;
         let update = match cache.get(&key) {
             Some(table) if table.live_set_id == live_set_id => return table,

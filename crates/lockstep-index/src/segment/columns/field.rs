@@ -50,6 +50,20 @@ impl<'a> Scope<'a> {
         Self { corrections: self.corrections.or_else(find_corrections), ..self }
     }
 
+    /// Returns `field` with the values by which it sorts and counts. See `normalized_columns`.
+    pub fn normalize_timestamps(&self, mut field: FieldView<'a>) -> FieldView<'a> {
+        if self.segment.is_some_and(|segment| segment.corrections.is_some()) {
+            let runs = field.layers.iter_mut().map(|(_, column)| column).chain([&mut field.base]);
+            let nested = field.restriction.iter_mut().flat_map(|it| it.iterate_value_columns());
+            for column in runs.flatten().chain(nested) {
+                if column.normalize_timestamps() {
+                    (field.lane, field.has_stored_codes) = (None, false);
+                }
+            }
+        }
+        field
+    }
+
     /// The exclusive upper bound of ordinals.
     pub fn get_document_count(&self) -> u32 {
         self.segment.map_or(self.table.get_document_count(), SegmentView::document_count)
@@ -71,6 +85,7 @@ impl<'a> Scope<'a> {
             document_count: self.get_document_count(),
             lane: segment.and_then(|it| Lane::find(it.columns(), it.overlay(), path)),
             restriction: None,
+            has_stored_codes: true,
         }
     }
 }
@@ -88,10 +103,17 @@ pub struct FieldView<'a> {
     pub(super) lane: Option<Lane<'a>>,
     /// Applies to facets and sort keys.
     pub(super) restriction: Option<Box<ElementRestriction<'a>>>,
+    /// Whether its codes are those that filters resolve to.
+    pub(crate) has_stored_codes: bool,
 }
 
 impl<'a> FieldView<'a> {
     pub fn new(segment: &'a SegmentView, path: &str) -> Self {
+        Scope::from_segment(segment).normalize_timestamps(Self::open_stored(segment, path))
+    }
+
+    /// Like [`Self::new`], with the codes that filters resolve to.
+    pub(crate) fn open_stored(segment: &'a SegmentView, path: &str) -> Self {
         Scope::from_segment(segment).open_field(ColumnKind::Values, path)
     }
 

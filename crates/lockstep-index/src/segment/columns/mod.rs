@@ -30,6 +30,7 @@ mod interner;
 mod layer;
 pub(crate) mod layout;
 mod match_set;
+mod normalized_columns;
 mod overlay;
 pub(crate) mod rows;
 mod select;

@@ -15,7 +15,7 @@ use super::scope::{Part, Scope};
 use crate::columns::layout::*;
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{
-    ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
+    Column, ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
     normalize_timestamp,
 };
 use crate::segment::schema::Schema;
@@ -135,6 +135,31 @@ impl<'a> ColumnsBuilder<'a> {
         let section = self.finish(true, lockstep_types::versions::ANALYZER.current);
         crate::columns::Columns::open(section.into()).unwrap()
     }
+}
+
+/// Returns a section whose only column has the entries of the value column `column`, with its texts
+/// normalized as analyzer 3 does.
+pub(in crate::segment::columns) fn write_normalized_column(column: &Column) -> Vec<u8> {
+    let settings = Settings::default();
+    let (mut builder, mut copy) = (ColumnsBuilder::new(&settings), ColumnBuilder::default());
+    let intern_code = |code| match column.get_value(code) {
+        ColumnValue { key: ValueKey::Number(number), original: "", .. } => {
+            let next_code = copy.get_code_count();
+            *copy.number_codes.entry(number).or_insert(next_code)
+        }
+        value => copy.intern_text(&mut builder.context, value.original),
+    };
+    let value_codes = (FIRST_VALUE_CODE..column.get_code_count()).map(intern_code);
+    let (codes, forward) =
+        (Vec::from_iter((0..FIRST_VALUE_CODE).chain(value_codes)), column.open_forward());
+    builder.document_count = column.layout().document_count;
+    for ordinal in 0..builder.document_count {
+        copy.entries
+            .extend(forward.iterate_codes(ordinal).map(|code| (ordinal, codes[code as usize])));
+    }
+    builder.table.column_indexes.insert(String::new(), 0);
+    builder.table.columns.push(copy);
+    builder.finish(false, 3)
 }
 
 impl TableBuilder {

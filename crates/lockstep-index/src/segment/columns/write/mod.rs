@@ -16,6 +16,7 @@ mod output;
 mod scope;
 
 pub(crate) use builder::ColumnsBuilder;
+pub(super) use builder::write_normalized_column;
 pub(crate) use chunks::ChunkWriter;
 pub(super) use chunks::MAX_BUILDER_BYTES;
 pub(super) use dotted_keys::is_array_or_empty;
