@@ -8,6 +8,7 @@ use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
 use lockstep_index::columns::{TextMatches, select_top_documents};
 use lockstep_index::filter::{Selection, SplitFilter};
+use lockstep_index::text::Field;
 use lockstep_index::{IndexView, Locale, SegmentView, is_path_within};
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
@@ -101,11 +102,12 @@ impl<'a> TextSearch<'a> {
             work,
         ));
         let create_set = |view| {
-            SourceSet::new(
-                view,
-                if has_text { select_roles(index, view, request) } else { Arc::default() },
-                nested_scalars.clone(),
-            )
+            let mut set = SourceSet::new(view, Arc::default(), nested_scalars.clone());
+            if has_text {
+                set.roles = select_roles(index, view, request);
+                set.data_key_roles = select_data_key_roles(index, view, request);
+            }
+            set
         };
         let tenant_filters = tenant_filter.as_ref().filter(|_| has_text).map(|filter| {
             Vec::from_iter(
@@ -296,6 +298,30 @@ fn select_roles(
             ..role
         })
         .collect()
+}
+
+/// Like [`select_roles`], but only those fields are searched in which a leading `*` may select some of
+/// the keys that they stand for. Returns `None` if there is no such field.
+fn select_data_key_roles(
+    index: &IndexView,
+    view: &SegmentView,
+    request: &TextRequest<'_>,
+) -> Option<Arc<[AttributeRole]>> {
+    request.attributes_to_search_on?.iter().find(|pattern| pattern.starts_with('*'))?;
+    let restrict_role = |(&role, field): (&AttributeRole, &Field)| AttributeRole {
+        is_searched: role.is_searched
+            && field.name.ends_with(ANY_KEY_SUFFIX)
+            && is_searched(&field.name, request, may_select_nested)
+            && !is_searched(&field.name, request, is_path_within),
+        ..role
+    };
+    let roles: Arc<[_]> = index
+        .get_text_roles(view)
+        .iter()
+        .zip(view.text().get_fields())
+        .map(restrict_role)
+        .collect();
+    roles.iter().any(|role| role.is_searched).then_some(roles)
 }
 
 /// A field that stands for many keys is searched if any of them is requested, unless any is excluded.

@@ -133,13 +133,66 @@ fn a_match_under_a_data_key_does_not_depend_on_an_unselected_sibling() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the selected text is not found")]
 fn a_leading_wildcard_selects_the_text_under_a_data_key() {
     let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "stock": {"10001": "4711"}}]));
     let ids = engine.search_ids(json!({"q": "4711", "attributesToSearchOn": ["*10001"]}));
     assert_eq!(ids, [1], "the selected text is not found");
+}
+
+#[test]
+fn a_leading_wildcard_selects_a_data_key_like_any_other_key() {
+    const TEXTS: [&str; 8] = [
+        "brake pads",
+        "pads, brake",
+        "spark plug",
+        "sparkplug",
+        "284F-6130",
+        "4711",
+        "alternator 12 V",
+        "47.11",
+    ];
+    let [data_keys, plain_keys] = [["10001", "10002"], ["a01", "a02"]].map(|[selected, other]| {
+        let create_document = |id: usize| json!({"id": id, "name": "part", "stock": {selected: TEXTS[id % 8], other: TEXTS[id / 8]}});
+        let engine = TestEngine::with_index(json!({}), (0..40).map(create_document).collect());
+        let documents: Value = (40..64).map(create_document).collect();
+        engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.to_string());
+        engine.delete_documents(INDEX_UID, "[1, 50]".to_owned());
+        engine
+    });
+    let queries = [
+        "bra",
+        "\"brake pads\"",
+        "pad -\"brake pads\"",
+        "altenrator",
+        "284f6130",
+        "471",
+        "12v",
+        "-plug",
+        "part",
+    ];
+    for query in TEXTS.into_iter().chain(queries) {
+        let body = json!({"q": query, "attributesToSearchOn": ["*01"], "attributesToRetrieve": ["id"], "showRankingScore": true, "limit": 64});
+        let [actual, expected] =
+            [&data_keys, &plain_keys].map(|it| run_restricted_search(it, &body, &[]));
+        assert_eq!(actual, expected, "{query}");
+    }
+    let body = json!({"q": "brake", "attributesToSearchOn": ["*01"]});
+    assert_eq!(run_restricted_search(&data_keys, &body, &["stock.10001"])["hits"], json!([]));
+}
+
+#[test]
+fn a_frequent_word_under_data_keys_degrades_a_search_with_a_leading_wildcard() {
+    let documents =
+        (0..=5000).map(|id| json!({"id": id, "name": "part", "stock": {"10001": "low"}}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    let body = json!({"q": "low", "attributesToSearchOn": ["*10001"], "limit": 1});
+    assert_eq!(run_restricted_search(&engine, &body, &[])["degraded"], true);
+    assert_ne!(run_restricted_search(&engine, &body, &["stock.10001"])["degraded"], true);
+    engine.delete_documents(INDEX_UID, "[0]".to_owned());
+    let response = run_restricted_search(&engine, &body, &[]);
+    assert_eq!(get_ids(&response["hits"]), [1]);
+    assert_ne!(response["degraded"], true);
 }
 
 /// Writes `documents` after an upgrade, to an index that engine version 2 created.

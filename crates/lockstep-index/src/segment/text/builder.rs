@@ -1,15 +1,16 @@
 //! Analyzes a chunk of consecutive documents into a [`TextRun`].
 
+use compact_str::CompactString;
 use foldhash::HashMap;
 
 use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
-    CodeRules, Gap, Language, TokenKind, TokenList, Tokenizer, ValueKind, classify_title_length,
-    count_title_words, find_fallback_title, get_field_name, get_title_priority,
-    has_part_number_name, visit_terms,
+    CodeRules, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer, ValueKind,
+    classify_title_length, count_title_words, find_fallback_title, get_field_name,
+    get_title_priority, has_part_number_name, visit_terms,
 };
-use crate::{FlatField, FlatValue, Settings};
+use crate::{FlatField, FlatValue, IndexView, Settings};
 
 /// Without a title by name, the first string with a word of this many letters is the title.
 const MIN_TITLE_WORD_BYTES: usize = 3;
@@ -25,6 +26,43 @@ struct Attribute {
     field_numbers: Vec<u32>,
     /// The last value's document, counted from 1, its last position, and whether it has one token.
     last_value: (u32, u32, bool),
+}
+
+impl Attribute {
+    /// Returns what [`visit_terms`] needs to know about a value of this attribute.
+    #[inline]
+    fn get_term_rules(
+        &self,
+        is_string: bool,
+        is_title: bool,
+    ) -> (ValueKind, &[Language], CodeRules) {
+        let kind = match (self.code_rules.is_part_number, is_string, is_title) {
+            (true, ..) => ValueKind::PartNumber,
+            (_, false, _) => ValueKind::Scalar,
+            (.., false) => ValueKind::Text,
+            _ => ValueKind::Title,
+        };
+        (kind, &self.languages, self.code_rules)
+    }
+}
+
+/// A term of one value.
+pub struct ValueTerm {
+    pub namespace: Namespace,
+    pub text: CompactString,
+    /// Zero unless the term is a word.
+    pub position: u32,
+}
+
+/// Returns the text that is tokenized for `value`, and whether that is a string.
+#[inline]
+fn get_value_text(value: FlatValue<'_>) -> Option<(&str, bool)> {
+    match value {
+        FlatValue::String(text) => Some((text, true)),
+        FlatValue::Number(text) => Some((text, false)),
+        FlatValue::Bool(value) => Some((if value { "true" } else { "false" }, false)),
+        FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => None,
+    }
 }
 
 pub struct TextBuilder<'a> {
@@ -61,6 +99,36 @@ impl<'a> TextBuilder<'a> {
         }
     }
 
+    pub fn from_index(index: &'a IndexView) -> Self {
+        Self::new(index.settings(), index.tokenizer(), index.schema.analyzer_version)
+    }
+
+    /// Returns the name of the field that has the terms of `value`, if it is searchable.
+    pub fn find_field_name(&mut self, value: &FlatField<'_>) -> Option<&str> {
+        self.find_attribute(value).map(|index| self.attributes[index].name.as_str())
+    }
+
+    /// Returns the terms of `value`, without adding them. A string also gets those of a title. The
+    /// positions of the words ascend.
+    pub fn list_terms(&mut self, value: &FlatField<'_>) -> Vec<ValueTerm> {
+        let mut terms = Vec::new();
+        if let Some((index, (text, is_string))) =
+            self.find_attribute(value).zip(get_value_text(value.value))
+        {
+            self.tokenizer.tokenize(text, &mut self.tokens);
+            visit_terms(
+                (text, &self.tokens),
+                self.attributes[index].get_term_rules(is_string, true),
+                0,
+                &mut self.key,
+                |namespace, text, position| {
+                    terms.push(ValueTerm { namespace, text: text.into(), position })
+                },
+            );
+        }
+        terms
+    }
+
     /// Adds the next document. The `values` of all documents come from one flattener.
     pub fn add_document<'v>(&mut self, values: impl Iterator<Item = FlatField<'v>> + Clone) {
         let title_priority = (values.clone())
@@ -73,12 +141,7 @@ impl<'a> TextBuilder<'a> {
         // The first title gives its length to the others, such as its translations.
         let mut first_title: Option<(usize, u8)> = None;
         for value in values {
-            let (text, is_string) = match value.value {
-                FlatValue::String(text) => (text, true),
-                FlatValue::Number(text) => (text, false),
-                FlatValue::Bool(value) => (if value { "true" } else { "false" }, false),
-                FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => continue,
-            };
+            let Some((text, is_string)) = get_value_text(value.value) else { continue };
             let Some(index) = self.find_attribute(&value) else { continue };
             self.tokenizer.tokenize(text, &mut self.tokens);
             let is_title = is_string
@@ -166,12 +229,6 @@ impl<'a> TextBuilder<'a> {
             fields.push(Field { name: attribute.name.clone(), title_length });
             *number = fields.len() as u32;
         }
-        let kind = match (attribute.code_rules.is_part_number, is_string, title_length) {
-            (true, ..) => ValueKind::PartNumber,
-            (_, false, _) => ValueKind::Scalar,
-            (.., 0) => ValueKind::Text,
-            _ => ValueKind::Title,
-        };
         let (field, ordinal) = (*number - 1, self.document_count);
         let document_number = ordinal + 1;
         let is_single = self.tokens.len() == 1;
@@ -183,7 +240,7 @@ impl<'a> TextBuilder<'a> {
         };
         let last_position = visit_terms(
             (text, &self.tokens),
-            (kind, &attribute.languages, attribute.code_rules),
+            attribute.get_term_rules(is_string, title_length > 0),
             first_position,
             &mut self.key,
             |namespace, term, position| {

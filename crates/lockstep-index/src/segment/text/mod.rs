@@ -47,7 +47,7 @@ mod typo_search;
 mod typos;
 mod word_filter;
 
-pub use builder::TextBuilder;
+pub use builder::{TextBuilder, ValueTerm};
 
 pub use document_set::DocumentSetBuilder;
 pub use lockstep_codec::bitsets::append_set_bits;

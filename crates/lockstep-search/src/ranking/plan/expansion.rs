@@ -4,13 +4,24 @@ use lockstep_index::analysis::Namespace;
 use lockstep_index::text::{TermKey, TermRange, TypoAutomaton, find_all_terms};
 use smallvec::SmallVec;
 
+use super::data_keys::expand_in_data_keys;
 use super::source_builder::{SourceBuilder, add_scalars};
 use super::sources::{Postings, SourceSet};
 use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
 
-/// Adds the sources of `alternatives` to each of `sets`. All dictionary lookups run together, so that
-/// their cache misses overlap.
+/// Adds the sources of `alternatives` to each of `sets`.
 pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
+    expand_in_searched_fields(alternatives, sets, true);
+    expand_in_data_keys(alternatives, sets);
+}
+
+/// Adds the sources in the fields of [`SourceSet::roles`], and with `includes_scalars` those outside
+/// the text section. All dictionary lookups run together, so that their cache misses overlap.
+pub(super) fn expand_in_searched_fields(
+    alternatives: &[Alternative],
+    sets: &mut [SourceSet<'_>],
+    includes_scalars: bool,
+) {
     let mut keys = Vec::with_capacity(alternatives.len() + 4);
     for alternative in alternatives {
         match &alternative.pattern {
@@ -40,7 +51,7 @@ pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
         for (index, alternative) in alternatives.iter().enumerate() {
             match &alternative.pattern {
                 Pattern::Term { namespace, text, is_prefix } => {
-                    if *namespace == Namespace::Words {
+                    if includes_scalars && *namespace == Namespace::Words {
                         add_scalars(set, alternative, text, *is_prefix);
                     }
                     if let Some(terms) = results.next().flatten() {

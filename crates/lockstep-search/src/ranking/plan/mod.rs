@@ -1,6 +1,7 @@
 //! Looks up a query's alternatives in every segment, and decides and lists which documents match.
 
 pub(super) mod broad_matches;
+mod data_keys;
 mod expansion;
 pub(super) mod match_list;
 pub(super) mod match_rule;

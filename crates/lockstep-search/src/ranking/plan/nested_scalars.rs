@@ -13,7 +13,8 @@ use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole};
 use lockstep_index::scalars::{ScalarMatch, ScalarRules};
 use lockstep_index::{
-    FlatValue, Flattener, IndexView, SegmentView, is_path_within, matches_attribute_pattern,
+    FlatField, FlatValue, Flattener, IndexView, SegmentView, is_path_within,
+    matches_attribute_pattern,
 };
 use lockstep_types::{WorkContext, WorkError};
 
@@ -37,7 +38,7 @@ pub(crate) fn may_select_nested(pattern: &str, parent: &str) -> bool {
 }
 
 pub(crate) struct NestedScalarFilter<'a> {
-    index: &'a IndexView,
+    pub index: &'a IndexView,
     /// The request's `attributesToSearchOn`.
     patterns: Option<&'a [String]>,
     find_role: RoleFinder<'a>,
@@ -47,6 +48,8 @@ pub(crate) struct NestedScalarFilter<'a> {
     /// By path, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
     are_frequent: RefCell<HashMap<(String, String, bool), bool>>,
     error: Cell<Option<WorkError>>,
+    is_degraded: Cell<bool>,
+    rules: Option<ScalarRules<'a>>,
 }
 
 impl<'a> NestedScalarFilter<'a> {
@@ -64,6 +67,8 @@ impl<'a> NestedScalarFilter<'a> {
             work: work.clone(),
             are_frequent: RefCell::default(),
             error: Cell::new(None),
+            is_degraded: Cell::new(false),
+            rules: ScalarRules::new(index.settings(), index.primary_key().unwrap_or_default()),
         }
     }
 
@@ -71,23 +76,49 @@ impl<'a> NestedScalarFilter<'a> {
     fn is_frequent(&self, field_name: &str, path: &str, (word, is_prefix): (&str, bool)) -> bool {
         let key = (path.to_owned(), word.to_owned(), is_prefix);
         *self.are_frequent.borrow_mut().entry(key).or_insert_with(|| {
-            let mut candidates = self.index.segments().iter().flat_map(|segment| {
+            let candidates = self.index.segments().iter().flat_map(|segment| {
                 let matches = segment.find_scalar_matches(word, is_prefix).into_iter();
                 matches.filter(|it| it.field_name == field_name).flat_map(|mut found| {
                     found.load_paths(segment, self.get_rules());
                     list_live_documents(segment, &found, path)
                 })
             });
-            candidates.nth(MAX_CANDIDATE_COUNT).is_some()
+            !self.admit_candidates(candidates.take(MAX_CANDIDATE_COUNT + 1).count() as u64)
         })
     }
 
     fn get_rules(&self) -> ScalarRules<'a> {
-        ScalarRules::new(self.index.settings(), self.index.primary_key().unwrap_or_default())
-            .expect("an index with a scalar match has scalar rules")
+        self.rules.expect("an index with a scalar match has scalar rules")
     }
 
-    fn is_selected(&self, path: &str) -> bool {
+    /// Whether `value` is outside the text section.
+    pub fn is_scalar_term(&self, value: &FlatField<'_>) -> bool {
+        self.rules.is_some_and(|rules| rules.contains_value(value))
+    }
+
+    /// Returns whether `count` documents may be read for one alternative. If not, the answer is degraded.
+    pub fn admit_candidates(&self, count: u64) -> bool {
+        let is_admitted = count <= MAX_CANDIDATE_COUNT as u64;
+        self.is_degraded.set(self.is_degraded.get() || !is_admitted);
+        is_admitted
+    }
+
+    /// Reads a document and charges for it. Returns `None` once a charge has failed.
+    pub fn read_candidate<'b>(
+        &self,
+        segment: &SegmentView,
+        ordinal: u32,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<&'b str> {
+        self.error.get().is_none().then(|| {
+            let document = segment.read_document(ordinal, buffer);
+            let units = DOCUMENT_UNITS + BYTE_UNITS * document.len() as u64;
+            self.error.set(self.work.charge_units(units).err());
+            document
+        })
+    }
+
+    pub fn is_selected(&self, path: &str) -> bool {
         self.patterns.is_none_or(|patterns| patterns.iter().any(|it| selects_path(it, path)))
     }
 
@@ -177,20 +208,16 @@ impl<'a> NestedScalarFilter<'a> {
                 rest.is_empty() != is_prefix && rest.bytes().all(|byte| byte.is_ascii_digit())
             })
         };
-        // A value of the text section would match only where another key makes the document a candidate.
-        let rules = self.get_rules();
         let (mut ordinals, mut buffer, mut flattener) =
             (list_live_documents(segment, found, path), Vec::new(), Flattener::new());
         ordinals.retain(|&ordinal| {
-            if self.error.get().is_some() {
+            let Some(document) = self.read_candidate(segment, ordinal, &mut buffer) else {
                 return false;
-            }
-            let document = segment.read_document(ordinal, &mut buffer);
-            let units = DOCUMENT_UNITS + BYTE_UNITS * document.len() as u64;
-            self.error.set(self.work.charge_units(units).err());
+            };
+            // A value of the text section would match only where another key makes the document a candidate.
             flattener.flatten(document).iter().any(|field| {
                 has_word(field.value)
-                    && rules.contains_value(&field)
+                    && self.is_scalar_term(&field)
                     && is_path_within(field.path, parent)
                     && self.is_selected(field.path)
             })
@@ -198,9 +225,9 @@ impl<'a> NestedScalarFilter<'a> {
         ordinals
     }
 
-    /// Returns whether a number was left out.
+    /// Returns whether a number or a word was left out.
     pub fn finish(&self) -> Result<bool, WorkError> {
-        self.error.get().map_or(Ok(self.are_frequent.borrow().values().any(|&it| it)), Err)
+        self.error.get().map_or(Ok(self.is_degraded.get()), Err)
     }
 }
 

@@ -23,7 +23,7 @@ const MAX_COMPARED_KEY_COUNT: usize = 96;
 /// The frequent words of a short query have about this many sources in a large segment.
 const EXPECTED_SOURCE_COUNT: usize = 48;
 
-fn find_zone(role: AttributeRole, scope: Scope) -> Option<Zone> {
+pub(super) fn find_zone(role: AttributeRole, scope: Scope) -> Option<Zone> {
     let AttributeRole { rank, title_length, is_category, .. } = role;
     (role.is_searched && scope.contains(role)).then_some(Zone { rank, title_length, is_category })
 }

@@ -57,6 +57,8 @@ pub(crate) struct SourceSet<'a> {
     pub roles: Arc<[AttributeRole]>,
     /// The same for the fields outside the text section.
     pub nested_scalars: Rc<NestedScalarFilter<'a>>,
+    /// Like `roles`, for the fields in which a leading `*` may select keys that look like data.
+    pub data_key_roles: Option<Arc<[AttributeRole]>>,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -75,6 +77,7 @@ impl<'a> SourceSet<'a> {
             view,
             roles,
             nested_scalars,
+            data_key_roles: None,
             sources: Vec::new(),
             ordinals: Vec::new(),
             scalars: Vec::new(),

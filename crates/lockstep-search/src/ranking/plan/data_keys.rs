@@ -1,0 +1,155 @@
+//! Matches in the text under the keys that look like data, if a leading `*` selects some of them.
+//!
+//! The text section has one field, such as `stock.*`, for all such keys of an object. Its postings
+//! give the candidates, and the stored documents decide. An alternative with too many candidates is
+//! left out, and the answer is degraded.
+
+use croaring::Bitmap;
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, Namespace};
+use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
+use lockstep_index::{FlatField, Flattener};
+
+use super::expansion::expand_in_searched_fields;
+use super::nested_scalars::NestedScalarFilter;
+use super::source_builder::find_zone;
+use super::sources::{Postings, Source, SourceSet, Zone};
+use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern};
+
+/// Adds the sources of `alternatives` in the fields of [`SourceSet::data_key_roles`].
+pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
+    let (mut sets, mut candidate_sets): (Vec<_>, Vec<_>) = (sets.iter_mut())
+        .filter_map(|set| {
+            let roles = set.data_key_roles.clone()?;
+            let candidates = SourceSet::new(set.view, roles, set.nested_scalars.clone());
+            Some((set, candidates))
+        })
+        .unzip();
+    let Some(filter) = sets.first().map(|set| set.nested_scalars.clone()) else { return };
+    for alternative in alternatives {
+        for set in &mut candidate_sets {
+            set.sources.clear();
+            set.ordinals.clear();
+        }
+        expand_in_searched_fields(std::slice::from_ref(alternative), &mut candidate_sets, false);
+        let candidates = Vec::from_iter(candidate_sets.iter().map(list_candidates));
+        if filter.admit_candidates(candidates.iter().map(|it| unite_zones(it).cardinality()).sum())
+        {
+            let mut matcher = ValueMatcher::new(&filter, alternative);
+            for (set, candidates) in sets.iter_mut().zip(candidates) {
+                matcher.add_matches(set, &candidates);
+            }
+        }
+    }
+}
+
+/// Returns the live documents of the sources of `set`, by zone.
+fn list_candidates(set: &SourceSet<'_>) -> Vec<(Zone, Bitmap)> {
+    let (mut zones, mut ordinals) = (Vec::<(Zone, Bitmap)>::new(), Vec::new());
+    for source in &set.sources {
+        let Some(zone) = source.zone else { continue };
+        ordinals.clear();
+        set.get_run(source).append_ordinals(0..set.view.document_count(), &mut ordinals);
+        match zones.iter_mut().find(|(other, _)| *other == zone) {
+            Some((_, documents)) => documents.add_many(&ordinals),
+            None => zones.push((zone, Bitmap::of(&ordinals))),
+        }
+    }
+    zones.iter_mut().for_each(|(_, documents)| documents.and_inplace(set.view.live()));
+    zones
+}
+
+fn unite_zones(zones: &[(Zone, Bitmap)]) -> Bitmap {
+    Bitmap::fast_or(&Vec::from_iter(zones.iter().map(|(_, documents)| documents)))
+}
+
+/// Matches one alternative against the selected values of stored documents.
+struct ValueMatcher<'m, 'a> {
+    filter: &'m NestedScalarFilter<'a>,
+    alternative: &'m Alternative,
+    automaton: Option<TypoAutomaton>,
+    analyzer: TextBuilder<'a>,
+    /// Its path ids are those that `analyzer` knows.
+    flattener: Flattener,
+}
+
+impl<'m, 'a> ValueMatcher<'m, 'a> {
+    fn new(filter: &'m NestedScalarFilter<'a>, alternative: &'m Alternative) -> Self {
+        let automaton = match &alternative.pattern {
+            Pattern::Typos { word, is_prefix, typo_count } => {
+                TypoAutomaton::new(word, *typo_count, *is_prefix)
+            }
+            _ => None,
+        };
+        let analyzer = TextBuilder::from_index(filter.index);
+        Self { filter, alternative, automaton, analyzer, flattener: Flattener::new() }
+    }
+
+    /// Adds a source for each zone of `candidates` that has a match.
+    fn add_matches(&mut self, set: &mut SourceSet<'_>, candidates: &[(Zone, Bitmap)]) {
+        let (mut flattener, mut buffer) = (std::mem::take(&mut self.flattener), Vec::new());
+        let mut matches = vec![Vec::new(); candidates.len()];
+        for ordinal in unite_zones(candidates).iter() {
+            let Some(document) = self.filter.read_candidate(set.view, ordinal, &mut buffer) else {
+                break;
+            };
+            let values = flattener.flatten(document).iter();
+            let zones = Vec::from_iter(values.filter_map(|value| self.match_value(&value)));
+            for ((zone, documents), matches) in candidates.iter().zip(&mut matches) {
+                // Only the postings tell whether a value is the title.
+                let has_zone = zones.iter().any(|it| it == zone || zone.title_length > 0);
+                matches.extend((has_zone && documents.contains(ordinal)).then_some(ordinal));
+            }
+        }
+        let Alternative { coverage, kind, .. } = *self.alternative;
+        for (&(zone, _), ordinals) in candidates.iter().zip(matches).filter(|it| !it.1.is_empty()) {
+            let start = set.ordinals.len();
+            set.ordinals.extend(&ordinals);
+            set.sources.push(Source {
+                postings: Postings::Decoded(start..set.ordinals.len()),
+                document_count: ordinals.len() as u32,
+                coverage,
+                kind,
+                zone: Some(zone),
+                is_matched: true,
+            });
+        }
+    }
+
+    /// Returns the zone of `value`, if it is under a selected key that looks like data and matches.
+    fn match_value(&mut self, value: &FlatField<'_>) -> Option<Zone> {
+        if !self.filter.is_selected(value.path) || self.filter.is_scalar_term(value) {
+            return None;
+        }
+        let name =
+            self.analyzer.find_field_name(value).filter(|it| it.ends_with(ANY_KEY_SUFFIX))?;
+        let zone = find_zone(self.filter.get_role(name), self.alternative.scope)?;
+        let terms = self.analyzer.list_terms(value);
+        self.matches_terms(&terms).then_some(zone)
+    }
+
+    fn matches_terms(&self, terms: &[ValueTerm]) -> bool {
+        let words = Vec::from_iter(terms.iter().filter(|term| term.namespace == Namespace::Words));
+        let has_word = |text: &str, position: u32| {
+            let rest = &words[words.partition_point(|word| word.position < position)..];
+            rest.iter().take_while(|word| word.position == position).any(|word| word.text == text)
+        };
+        match &self.alternative.pattern {
+            Pattern::Term { namespace, text, is_prefix } => terms.iter().any(|term| {
+                term.namespace == *namespace
+                    && term.text.strip_prefix(&**text).is_some_and(|it| *is_prefix || it.is_empty())
+            }),
+            Pattern::Phrase(phrase) => words.iter().any(|first| {
+                phrase.words.iter().all(|(text, offset)| has_word(text, first.position + offset))
+            }),
+            Pattern::Split(text) => words.iter().any(|first| {
+                text.strip_prefix(&*first.text).is_some_and(|second| {
+                    first.text.len().max(second.len()) >= MIN_SPLIT_PART_BYTES
+                        && has_word(second, first.position + 1)
+                })
+            }),
+            Pattern::Typos { typo_count, .. } => self.automaton.as_ref().is_some_and(|automaton| {
+                words.iter().any(|word| automaton.count_typos(&word.text) == Some(*typo_count))
+            }),
+        }
+    }
+}
