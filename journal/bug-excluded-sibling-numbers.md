@@ -20,8 +20,7 @@ a number would look it up once for each shop or warehouse.
 **Test.** `text_cases::an_excluded_attribute_hides_no_number_beside_it`, and `nested_numbers`, which
 compares whole responses with those of an index without the excluded attributes.
 
-**Cost.** A nested number is stored twice, at least 4 more bytes each. An index of analyzer 2 has no
-paths, and behaves as before until its documents are loaded into a new one. The table has 150,000
+**Cost.** A nested number is stored twice, at least 4 more bytes each. The table has 150,000
 documents with 8 prices each. It compares a release build before with a development build after, on a
 shared machine, so it overstates the cost.
 
@@ -33,5 +32,16 @@ shared machine, so it overstates the cost.
 A first version checked the exclusions for every path, not only those with the number, and took 2.6 s in
 the last cell.
 
-**Open.** In an index of analyzer 2, this bug and [bug-nested-part-number.md](bug-nested-part-number.md) remain.
-The two tests `nested_numbers::*_in_an_upgraded_index` are expected to fail.
+**In an upgraded index.** This bug and [bug-nested-part-number.md](bug-nested-part-number.md) first remained
+in an index of analyzer 2. Its overlay, which exists only in memory, now has paths. Those of a section are
+derived from its unpatched documents when a search needs them: for one word if at most one in 64 documents
+has it, and otherwise for all words. The stored bytes stay the same, and no charge depends on the cache.
+
+Moving the index to analyzer 3 was rejected on paper. It needs a task that no client has sent, or turns the
+next small settings change into a reindex that outlasts its client's timeout.
+
+**Tests.** `nested_numbers::*_in_an_upgraded_index*`.
+
+**Cost.** After a start or a merge, the first such search reads those documents on up to 8 threads and cannot
+be canceled. Its duration depends on how many documents have the number, in excluded attributes too. The
+paths then stay in memory, about 4 bytes for each nested number.

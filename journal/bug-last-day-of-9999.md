@@ -25,5 +25,13 @@ analyzer 3, columns store the normalized form, so sorting is right too.
 
 **Cost.** Such a condition parses each distinct value of that month.
 
-**Open.** An index of analyzer 2 still sorts them as text.
-`timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index` is expected to fail.
+**In an upgraded index.** An index of analyzer 2 still sorted them as text, and facets and `distinct` took
+two spellings of one instant for two values. These now read a copy of the column with the dictionary of
+analyzer 3. It is made from the postings, without reading a document, and belongs to its section or overlay
+layer. Filters read the stored column, so logged deletions keep their results.
+
+**Tests.** `timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index` and
+`an_upgraded_index_sorts_and_counts_timestamps_like_a_new_one`.
+
+**Cost.** A column with such a value is also held in memory. The first search that needs it after a start or a
+merge builds it, and sorting by it uses no row table. Other columns of such an index cost one binary search.

@@ -11,4 +11,4 @@ matches it without its point, and the shared field `offers.*` has no such name.
 
 **Test.** `nested_numbers::a_nested_part_number_with_two_decimals_matches_without_its_point`.
 
-**Cost.** None beyond that of the paths, which an index of analyzer 2 lacks.
+**Cost.** None beyond that of the paths, which an index of analyzer 2 derives from its documents.

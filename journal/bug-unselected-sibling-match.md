@@ -14,6 +14,16 @@ value with those digits, also one of the text section.
 
 **Cost.** None.
 
-**Open.** As in the last release, a leading `*` selects no text under a key that looks like data,
-because the text section does not store the key. Searching all such keys would make `*sku` match
-unrelated attributes. `a_leading_wildcard_selects_the_text_under_a_data_key` is expected to fail.
+**The missing text.** As in 0.2.0, a leading `*` still selected no text under a key that looks like data,
+because the text section does not store the key. Searching all such keys would make `*sku` match unrelated
+attributes. Their postings now give candidates, and the selected values of each stored candidate are
+analyzed again and compared with the word, phrase or part number.
+
+A table of all such keys in memory was rejected on paper: an object keyed by part number has millions.
+
+**Tests.** The three tests `nested_numbers::*leading_wildcard*`. One compares whole answers with those of an
+index whose keys do not look like data.
+
+**Cost.** A search with a leading `*` reads the documents that have one of its words under such keys, even if
+the pattern selects none of them. As [for numbers](bug-nested-search-attribute.md), a word that over 5,000
+live documents have there is left out of those keys, and the answer says `degraded`.

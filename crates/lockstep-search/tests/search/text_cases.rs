@@ -308,9 +308,10 @@ fn an_excluded_attribute_hides_no_number_beside_it() {
 
 #[test]
 fn a_frequent_number_beside_a_nested_attribute_to_search_on_degrades_the_answer() {
-    // Keys that look like data share a path and need the stored documents, as all do in version 2.
+    // Keys that look like data share a path and need the stored documents.
     for (engine_version, count_key, sku_key, degraded) in [
-        (2, "count", "sku", json!(true)),
+        (2, "count", "sku", json!(null)),
+        (2, "1001count", "1001sku", json!(true)),
         (lockstep_types::ENGINE_VERSION, "count", "sku", json!(null)),
         (lockstep_types::ENGINE_VERSION, "1001count", "1001sku", json!(true)),
     ] {
