@@ -15,8 +15,14 @@ A facet now counts a document once if it has a value in several element columns.
 
 **Tests.** `element_properties` and `version_2_filters`.
 
-**Cost.** Such keys are stored again. Within them, further dotted keys beside an array form an element only
-if the array's path has at most three names, because each level can double the size. That remains open,
-and `dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array` is expected to fail.
+**Second round.** Within such keys, further dotted keys beside an array formed an element only if the array's
+path had at most three names, because each level could double the size. So `a.{b.c.d.{count = 1}}` missed
+`"a.b.c.d.count"`. Every element within the dotted keys is also one of the enclosing table. Their table now
+stores a hash of that element's key instead of a copy, and the limit is gone. See
+`dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array` and
+`dotted_keys_beside_arrays_form_an_element_at_each_of_40_levels`.
+
+**Cost.** Such keys are stored again for each array that they lie beside. A nested condition hashes the key of
+each element that satisfies it.
 
 **Rejected.** Ignoring the dotted keys beside an array would show whether an excluded attribute is an array.

@@ -11,6 +11,7 @@ use super::node::{Leaf, Node, Operation};
 use super::{Condition, Expression};
 use crate::columns::layout::{
     FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE, format_dotted_keys_path,
+    format_element_reference, format_references_path,
 };
 use crate::columns::*;
 use crate::{SegmentView, get_top_level_name, iterate_parent_paths, strip_parent_path};
@@ -21,13 +22,15 @@ pub(super) struct Binder<'a, 'w> {
     scope: Scope<'a>,
     /// The number of arrays that the scope lies in.
     depth: usize,
+    /// If the scope is a table of dotted keys, the table with the elements that it refers to.
+    enclosing_table: Option<Table<'a>>,
     /// Once it is canceled, results are incomplete and are not cached.
     work: Option<&'w WorkContext>,
 }
 
 impl<'a: 'w, 'w> Binder<'a, 'w> {
     pub fn new(segment: &'a SegmentView, work: Option<&'w WorkContext>) -> Self {
-        Self { scope: Scope::from_segment(segment), depth: 0, work }
+        Self { scope: Scope::from_segment(segment), depth: 0, enclosing_table: None, work }
     }
 
     fn is_canceled(self) -> bool {
@@ -140,23 +143,45 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         let dotted_keys =
             own_array.map(|(path, it)| (format_dotted_keys_path(path).into(), it, true));
         let arrays = arrays.chain(dotted_keys).filter_map(|(path, expression, is_dotted)| {
-            let field = Some(self.scope.open_field(ColumnKind::Elements, &path));
+            let field = Some(match self.enclosing_table {
+                Some(_) => {
+                    self.scope.open_field(ColumnKind::Values, &format_references_path(&path))
+                }
+                None => self.scope.open_field(ColumnKind::Elements, &path),
+            });
             let (field, key) = (field.filter(FieldView::has_column)?, CacheKey::new(expression));
             let strict = (is_dotted && expression.matches_empty_object())
                 .then(|| require_named_attribute(expression));
             let expression = strict.as_ref().unwrap_or(expression);
-            let codes = field.resolve_codes(|column| {
-                column.get_cached_codes(key, || self.find_elements(column, expression))
-            });
+            let resolve_elements = |table: Table<'a>, column: &Column<'a>, depth| {
+                let (scope, enclosing_table) =
+                    (Scope::from_elements(column), is_dotted.then_some(table));
+                let binder = Self { scope, depth, enclosing_table, ..self };
+                column.get_cached_codes(key, || binder.find_elements(column, expression))
+            };
+            let codes = match self.enclosing_table {
+                None => field.resolve_codes(|column| {
+                    resolve_elements(self.scope.get_column_table(column), column, self.depth + 1)
+                }),
+                Some(table) => {
+                    let target = table.find_column(ColumnKind::Elements, &path)?;
+                    field.resolve_codes(|column| {
+                        column.get_cached_codes(key, || {
+                            let elements = resolve_elements(table, &target, self.depth);
+                            (!self.is_canceled())
+                                .then(|| find_references(column, &target, &elements))
+                        })
+                    })
+                }
+            };
             Some((path, field, codes))
         });
         arrays.collect()
     }
 
-    /// Returns `None` if the request was canceled.
+    /// The scope is the table of `column`. Returns `None` if the request was canceled.
     fn find_elements(self, column: &Column<'a>, expression: &'w Expression) -> Option<CodeSet> {
-        let root = Self { scope: Scope::from_elements(column), depth: self.depth + 1, ..self }
-            .bind_expression(expression);
+        let root = self.bind_expression(expression);
         let elements =
             root.select_documents(&Bitmap::from_range(FIRST_VALUE_CODE..column.get_code_count()));
         let ranges = elements.iter().map(|code| code..code + 1);
@@ -217,6 +242,15 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             None => field,
         })
     }
+}
+
+/// Returns the codes of the column `references` that refer to `elements` of the column `target`.
+fn find_references(references: &Column, target: &Column, elements: &CodeSet) -> CodeSet {
+    let find_reference = |code| {
+        let reference = format_element_reference(target.get_normalized(code));
+        references.find_strings(|text| text.cmp(reference.as_bytes()))
+    };
+    CodeSet::new(references, elements.iterate_ranges().flatten().map(find_reference))
 }
 
 /// Returns `expression` restricted to the objects that have an attribute that it names.

@@ -294,9 +294,7 @@ fn dotted_keys_beside_null_match_as_beside_an_empty_array() {
     }
 }
 
-/// A known issue: see `journal/bug-dotted-key-beside-array.md`.
 #[test]
-#[should_panic(expected = "no element at a.b.c.d")]
 fn dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array() {
     for path in ["a.b.c", "a.b.c.d"] {
         let document = json!({"a": [{"x": 1}], path: [{"x": 1}], format!("{path}.count"): 1});
@@ -304,5 +302,26 @@ fn dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array() {
         let nested_filter = format!("a.{{{}}}", &filter[2..]);
         assert!(matches_document(ENGINE_VERSION, document.clone(), &filter));
         assert!(matches_document(ENGINE_VERSION, document, &nested_filter), "no element at {path}");
+    }
+}
+
+/// A copy of the inner elements in each outer one would take 2^40 tables.
+#[test]
+fn dotted_keys_beside_arrays_form_an_element_at_each_of_40_levels() {
+    let format_path = |depth| vec!["a"; depth].join(".");
+    let mut document =
+        Value::from_iter((1..=40).map(|depth| (format_path(depth), json!([{"x": depth}]))));
+    document[format_path(40) + ".count"] = json!(1);
+    let cases = [("count = 1", true), ("x = 40", true), ("count = 1 AND x = 40", false)];
+    for (engine_version, step, (condition, expected)) in
+        iproduct!([2, ENGINE_VERSION], [2, 20], cases)
+    {
+        let filter = (0..40 / step)
+            .fold(condition.to_owned(), |inner, _| format!("{}.{{{inner}}}", format_path(step)));
+        assert_eq!(
+            matches_document(engine_version, document.clone(), &filter),
+            expected,
+            "{filter}"
+        );
     }
 }

@@ -41,6 +41,11 @@ impl<'a> Scope<'a> {
         Self { table: column.get_element_table(), segment: None, corrections: None }
     }
 
+    /// Returns the table that has `column`, which is a run of a field of this scope.
+    pub fn get_column_table(&self, column: &Column<'a>) -> Table<'a> {
+        self.segment.map_or(self.table, |_| column.owner.get_table())
+    }
+
     /// Reads through the corrections of the segment, if it has them and `is_required` for it.
     pub fn apply_corrections(self, is_required: impl FnOnce(&SegmentView) -> bool) -> Self {
         let find_corrections = || {

@@ -37,6 +37,17 @@ pub(crate) fn format_dotted_keys_path(path: &str) -> String {
     format!("{path}.\0")
 }
 
+/// The table of such dotted keys has no element columns, because the enclosing table has the same
+/// elements. Returns the path of its value column that refers to those of the column `column_path`.
+pub(crate) fn format_references_path(column_path: &str) -> String {
+    format!("\0{column_path}")
+}
+
+/// Returns the string in such a column that refers to the element with `key`.
+pub(crate) fn format_element_reference(key: &str) -> String {
+    format!("x{:032x}", twox_hash::XxHash3_128::oneshot(key.as_bytes()))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ColumnKind {
     /// The scalars at a path.

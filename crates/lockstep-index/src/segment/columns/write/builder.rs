@@ -29,10 +29,6 @@ const ENTRY_BYTES: usize = 24;
 /// Bounds the cache of a column whose numbers are sparse.
 const MAX_CACHED_CODES_PER_ENTRY: usize = 8;
 
-/// Within dotted keys beside an array, further ones form an element only up to this path depth,
-/// because each level can double the size.
-const MAX_NESTED_DETACHMENT_DEPTH: usize = 3;
-
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
     flattener: Flattener,
@@ -46,6 +42,14 @@ struct BuildContext<'a> {
     heap_bytes: usize,
     /// False for the stored columns of analyzer 2. See the module `corrections`.
     has_exact_elements: bool,
+    /// By path, the references to the elements of dotted keys of the last row that is not detached.
+    dotted_references: HashMap<String, String>,
+}
+
+impl BuildContext<'_> {
+    fn compute_element_key(&self, scopes: &[Scope]) -> CompactString {
+        scopes.iter().map(|it| it.compute_key(self.settings, self.has_exact_elements)).collect()
+    }
 }
 
 #[derive(Default)]
@@ -90,7 +94,12 @@ struct ElementColumnBuilder {
 
 impl<'a> ColumnsBuilder<'a> {
     pub fn new(settings: &'a Settings) -> Self {
-        let context = BuildContext { settings, heap_bytes: 0, has_exact_elements: true };
+        let context = BuildContext {
+            settings,
+            heap_bytes: 0,
+            has_exact_elements: true,
+            dotted_references: HashMap::default(),
+        };
         Self { flattener: Flattener::new(), context, table: Default::default(), document_count: 0 }
     }
 
@@ -150,13 +159,13 @@ pub(in crate::segment::columns) fn write_normalized_column(column: &Column) -> V
         value => copy.intern_text(&mut builder.context, value.original),
     };
     let value_codes = (FIRST_VALUE_CODE..column.get_code_count()).map(intern_code);
-    let (codes, forward) =
-        (Vec::from_iter((0..FIRST_VALUE_CODE).chain(value_codes)), column.open_forward());
-    builder.document_count = column.layout().document_count;
-    for ordinal in 0..builder.document_count {
-        copy.entries
-            .extend(forward.iterate_codes(ordinal).map(|code| (ordinal, codes[code as usize])));
+    let codes = Vec::from_iter((0..FIRST_VALUE_CODE).chain(value_codes));
+    for (stored_code, code) in (0..).zip(codes) {
+        let ordinals = column.list_posting(stored_code).into_iter();
+        copy.entries.extend(ordinals.map(|ordinal| (ordinal, code)));
     }
+    copy.entries.sort_unstable();
+    builder.document_count = column.layout().document_count;
     builder.table.column_indexes.insert(String::new(), 0);
     builder.table.columns.push(copy);
     builder.finish(false, 3)
@@ -168,15 +177,44 @@ impl TableBuilder {
         if !(context.has_exact_elements && scopes[0].has_dotted_key) {
             return;
         }
-        for (path, members) in collect_objects_beside_arrays(scopes) {
+        let (objects, is_detached) = (collect_objects_beside_arrays(scopes), scopes[0].is_detached);
+        if !is_detached {
+            // The first path lies within no other.
+            let references = objects.iter().skip(1).map(|(&path, members)| {
+                (path.to_owned(), format_element_reference(&context.compute_element_key(members)))
+            });
+            context.dotted_references = references.collect();
+        }
+        for (path, members) in objects {
             let Some(&index) = self.column_indexes.get(path) else { continue };
             let entries = self.columns[index].entries.iter_mut().rev();
             let entries = entries.take_while(|entry| entry.0 == ordinal);
             entries.filter(|entry| entry.1 == OBJECT_CODE).for_each(|entry| entry.1 = OTHER_CODE);
-            if !scopes[0].is_detached || path.split('.').count() <= MAX_NESTED_DETACHMENT_DEPTH {
-                self.add_element(context, ordinal, &format_dotted_keys_path(path), None, &members);
+            let column_path = format_dotted_keys_path(path);
+            if !is_detached {
+                self.add_element(context, ordinal, &column_path, None, &members);
+            } else if let Some(reference) = context.dotted_references.get(path).cloned() {
+                self.add_reference(context, ordinal, &column_path, &reference);
             }
         }
+    }
+
+    /// Adds `reference` to an element of the enclosing table's column `column_path`.
+    fn add_reference(
+        &mut self,
+        context: &mut BuildContext,
+        ordinal: u32,
+        column_path: &str,
+        reference: &str,
+    ) {
+        let index =
+            *self.column_indexes.entry(format_references_path(column_path)).or_insert_with(|| {
+                context.heap_bytes += PATH_BYTES + column_path.len();
+                self.columns.push(ColumnBuilder::default());
+                self.columns.len() - 1
+            });
+        let code = self.columns[index].intern_text(context, reference);
+        self.columns[index].add_entry(context, ordinal, code);
     }
 
     /// `json` is the text of the element `scopes`, if it is contiguous.
@@ -227,7 +265,12 @@ impl TableBuilder {
                 };
                 self.add_values(context, ordinal, &scope, [presence].into_iter(), path.len());
             }
-            self.add_element(context, ordinal, path, Some(element.json), &[inner]);
+            if scope.is_detached {
+                let key = context.compute_element_key(&[inner.attach_element()]);
+                self.add_reference(context, ordinal, path, &format_element_reference(&key));
+            } else {
+                self.add_element(context, ordinal, path, Some(element.json), &[inner]);
+            }
         }
     }
 
@@ -354,10 +397,7 @@ impl ElementColumnBuilder {
         let mut intern_element = || {
             context.heap_bytes += VALUE_BYTES;
             let next_code = self.column.get_code_count();
-            let keys = scopes
-                .iter()
-                .map(|it| it.compute_key(context.settings, context.has_exact_elements));
-            let key = CompactString::from_iter(keys);
+            let key = context.compute_element_key(scopes);
             let code = self.column.intern_text(context, &key);
             if code == next_code {
                 self.table.add_row(context, code, scopes);

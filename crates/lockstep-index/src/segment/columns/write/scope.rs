@@ -63,6 +63,11 @@ impl<'a> Scope<'a> {
         Self { first_element: self.first_element - 1, is_detached: true, ..self }
     }
 
+    /// Returns this element of a detached scope as the enclosing table has it.
+    pub fn attach_element(self) -> Self {
+        Self { depth: self.depth - 1, is_detached: false, ..self }
+    }
+
     /// Whether its table also has the values of the elements inside it.
     pub fn is_flattened(&self) -> bool {
         self.depth < crate::columns::layout::FLATTENED_TABLE_DEPTH
