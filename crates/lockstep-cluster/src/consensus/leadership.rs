@@ -86,14 +86,15 @@ impl Consensus {
             .collect()
     }
 
-    /// Hands the leadership of `term` to `target_id`, or to the most up-to-date voter. Returns
-    /// whether that node then leads. Writes are not interrupted unless a voter is ready to lead.
-    pub(crate) async fn transfer_leadership(&self, term: u64, target_id: Option<NodeId>) -> bool {
+    /// Hands the leadership of `term` to the first of `target_ids` that is ready to lead, or to the
+    /// most up-to-date voter if the list is empty. Returns whether that node then leads. Writes are
+    /// not interrupted unless a voter is ready.
+    pub(crate) async fn transfer_leadership(&self, term: u64, target_ids: &[NodeId]) -> bool {
         let view = self.get_view();
         // No member counts as responsive while the leader's own round trip is near its lease.
-        let mut candidates = match target_id {
-            Some(id) => vec![(id, None)],
-            None => self.list_responsive_members().into_iter().collect(),
+        let mut candidates = match target_ids {
+            [] => Vec::from_iter(self.list_responsive_members()),
+            ids => ids.iter().map(|id| (*id, None)).collect(),
         };
         candidates.retain(|(id, _)| {
             *id != view.node_id

@@ -70,7 +70,7 @@ pub(super) async fn resign_leadership(node: &NodeContext) {
         if view.get_leading_term().is_none()
             || !responsive.into_keys().any(|id| view.is_voter(id))
             || Instant::now() >= deadline
-            || node.consensus.transfer_leadership(view.term, None).await
+            || node.consensus.transfer_leadership(view.term, &[]).await
         {
             return;
         }
@@ -89,11 +89,10 @@ pub(super) async fn run_leader_watchdog(node: &NodeContext) {
         let Some(mut finding) = check_leader(node, &view).await else { continue };
         earlier.inspect(|earlier| finding.add_earlier_checks(earlier));
         let (required_count, description) = finding.cause.get_properties();
-        let successor_id = finding.successor_ids.first().copied();
         let is_optional = matches!(finding.cause, Cause::FewerLinks | Cause::Distance);
         if finding.check_count < required_count || (is_optional && Instant::now() < retry_at) {
             last_finding = Some(finding);
-        } else if node.consensus.transfer_leadership(view.term, successor_id).await {
+        } else if node.consensus.transfer_leadership(view.term, &finding.successor_ids).await {
             tracing::warn!("handed over leadership, because {description}");
             retry_delay = MIN_RETRY_DELAY;
         } else if is_optional && !node.consensus.get_view().is_active_leader(view.term) {

@@ -106,7 +106,7 @@ impl LeaderRequest for TransferLeadership {
         if view.list_other_voters().next().is_none() {
             return Err(AttemptError::Refused(build_transfer_error()));
         }
-        node.consensus.transfer_leadership(term, target_id).await;
+        node.consensus.transfer_leadership(term, target_id.as_slice()).await;
         // After a transfer, the new leader answers the next attempt.
         Err(AttemptError::Retryable(build_transfer_error()))
     }

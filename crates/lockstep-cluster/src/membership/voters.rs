@@ -219,7 +219,7 @@ impl VoterChanges {
         let applied_index = self.node.consensus.confirm_leadership(term).await?;
         self.wait_for_ready_majority(term, &voters, applied_index, deadline).await?;
         if !voters.contains(&self.node.consensus.get_view().node_id) {
-            self.node.consensus.transfer_leadership(term, None).await;
+            self.node.consensus.transfer_leadership(term, &[]).await;
             return Err(AttemptError::from_transient_cause("no other voter took over leadership"));
         }
         let command = Command::PrepareMembership { voters: Some(voters.clone()) };

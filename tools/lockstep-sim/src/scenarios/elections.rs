@@ -93,3 +93,20 @@ fn failed_handover_is_not_repeated_at_once() {
         assert!((1..=3).contains(&handover_count), "3 voters began {handover_count} handovers");
     });
 }
+
+/// Two voters have more links than the leader, which reaches a majority only with both of them.
+#[test]
+fn handover_skips_a_successor_that_cannot_write() {
+    run_scenario(|simulation, leader, followers| {
+        let get_node_id = |index: &usize| simulation.get_status(*index).id;
+        let preferred = followers[2..].iter().copied().max_by_key(get_node_id).unwrap();
+        simulation.hosts[preferred].disk.set_sync_failure(true);
+        simulation.time_completion(leader);
+        simulation.wait_until(|s| s.get_status(preferred).storage_error.is_some());
+        let links = followers[..2].iter().map(|index| (*index, leader));
+        simulation.router.lock().blocked_links.extend(links);
+        simulation.run_for_millis(15_000);
+        assert_ne!(simulation.find_leader(), Some(leader));
+        simulation.time_completion(followers[0]);
+    });
+}
