@@ -11,7 +11,7 @@ use crate::versioning::{
 };
 use crate::{
     RawField, Settings, get_top_level_name, is_path_within, iterate_fields, push_field,
-    unescape_string,
+    strip_parent_path, unescape_string,
 };
 
 /// Most states of [`PastState::OneOf`].
@@ -87,6 +87,20 @@ pub(super) fn overlaps_path(key: &str, path: &str) -> bool {
 fn determines_path(write: &KeyWrite<&str>, path: &str) -> bool {
     let key = unescape_string(write.key);
     key == path || is_path_within(path, &key) && write.value.starts_with(['{', '['])
+}
+
+/// Returns the scalar at `path` in the past `value` of `key`, if one member holds it and no other
+/// member overlaps `path`.
+fn find_scalar<'a>(key: &str, value: &'a PastValue, path: &str) -> Option<&'a str> {
+    let (object, path) = match value {
+        PastValue::Json(json) if json.starts_with('{') => {
+            (&**json, strip_parent_path(path, &unescape_string(key))?)
+        }
+        _ => (value.get_flat_fields()?, path),
+    };
+    let member =
+        iterate_fields(object).filter(|it| overlaps_path(it.key, path)).exactly_one().ok()?;
+    (member.name() == path && !member.value.starts_with(['{', '['])).then_some(member.value)
 }
 
 /// Whether the history records the values of the escaped `key`.
@@ -173,6 +187,15 @@ impl<'a> Timeline<'a, '_> {
                 continue;
             }
             let value = self.history.find_value(key, version).0;
+            if let Some(fields) =
+                value.get_flat_fields().filter(|_| has_recorded_values(self.settings, key))
+            {
+                let is_read = |it: &RawField| paths.iter().any(|path| overlaps_path(it.key, path));
+                for field in iterate_fields(fields).filter(is_read) {
+                    states.iter_mut().for_each(|json| push_field(json, field));
+                }
+                continue;
+            }
             is_known &= !matches!(value, PastValue::OneOf(_));
             let candidates = value.list_candidates().filter(|candidates| {
                 let is_pruned = |value: &&str| may_omit_paths(RawField { key, value }, paths);
@@ -207,6 +230,31 @@ impl<'a> Timeline<'a, '_> {
         states
     }
 
+    /// Returns a version below which no write changes `path` in the past value of `key` at `version`.
+    fn find_determining_version(
+        &self,
+        key: &str,
+        path: &str,
+        version: WriteVersion,
+    ) -> WriteVersion {
+        let intervals = self.history.values.get(key).into_iter().flatten();
+        let mut intervals = intervals.filter(|it| it.first <= version).rev().peekable();
+        while let Some(interval) = intervals.next() {
+            if !interval.has_dotted_keys && !interval.is_gap {
+                return self.history.find_previous_write(interval, version);
+            }
+            let scalar = find_scalar(key, &interval.value, path);
+            let is_changed = intervals.peek().is_none_or(|previous| {
+                !matches!(previous.value, PastValue::Unknown | PastValue::OneOf(_))
+                    && find_scalar(key, &previous.value, path) != scalar
+            });
+            if scalar.is_some() && is_changed && interval.first > self.history.unknown_below {
+                return interval.first;
+            }
+        }
+        WriteVersion::LOWEST
+    }
+
     /// Returns the values of `paths` at `version`, where the state must not be unknown. An absent
     /// value has the hash 0, and holds since `floor`.
     pub fn list_matched_values(
@@ -220,19 +268,25 @@ impl<'a> Timeline<'a, '_> {
         };
         let create_value = |path: &String| {
             let get_since = |(key, current)| {
-                let since = match current <= version {
-                    true => current,
-                    false => self.history.find_value(key, version).1,
+                let (since, unlogged_since) = match current <= version {
+                    true => (current, current),
+                    false => (
+                        self.history.find_value(key, version).1,
+                        self.find_determining_version(key, path, version),
+                    ),
                 };
                 // A dotted key at `since` may have changed only a part of the field.
                 let Some(log) = self.dotted_writes.get(get_top_level_name(key)) else {
-                    return since;
+                    return unlogged_since;
                 };
                 let writes =
                     log.writes.iter().filter(|it| it.key == key || determines_path(it, path));
                 let versions = writes.map(|write| write.version).chain(log.base);
                 let is_partial = log.writes.iter().any(|it| it.is_nested && it.version <= since);
-                versions.filter(|written| is_partial && *written <= since).max().unwrap_or(since)
+                versions
+                    .filter(|written| is_partial && *written <= since)
+                    .max()
+                    .unwrap_or(unlogged_since)
             };
             let since = self.iterate_keys(std::slice::from_ref(path)).map(get_since).min();
             let hash = hash_path_value(&state, path).unwrap_or(0);

@@ -5,6 +5,7 @@
 //! history lacks, the task fails.
 
 mod below_floor;
+mod flat_fields;
 mod key_log;
 mod repeats;
 mod replay;
@@ -21,7 +22,7 @@ use super::past_state::{
     DottedWriteMap, PastState, Timeline, has_recorded_values, hash_path_value, overlaps_path,
 };
 use crate::versioning::{
-    FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind, Stamp,
+    FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind, Stamp, WriteScope,
     WriteVersion, create_past_value,
 };
 use crate::{RawField, Settings, iterate_fields, iterate_parent_paths};
@@ -244,8 +245,10 @@ impl<'a> VersionedDocument<'a> {
         } else {
             self.dotted_writes.retain(|_, log| log.truncate_writes(version));
             self.redo_newer_writes(write.action, &mut replay)?;
-            self.restore_values(unchanged_values, &mut replay);
             self.raise_floor(write.action.get_row(), version, condition.flatten());
+            self.restore_values(unchanged_values, &mut replay);
+            self.history
+                .truncate_values(version, |key| self.editor.get_version(key) > Some(version));
             is_outdated |= replay.iterate_keys().any(|key| self.rules.is_content(key));
         }
         self.forget_replayed_values(&replay);
@@ -294,7 +297,7 @@ impl<'a> VersionedDocument<'a> {
             if history.values.contains_key(key)
                 || value != PastValue::Absent && has_recorded_values(&rules.schema.settings, key)
             {
-                history.record_late_value(key, (version, value), current);
+                history.record_late_value(key, (version, value), WriteScope::Document, current);
             }
         }
         // A newer object has absorbed these dotted keys.
@@ -305,9 +308,8 @@ impl<'a> VersionedDocument<'a> {
                 }
             }
         }
-        history.truncate_values(version, is_newer);
         history.ties.retain(|(tied, _)| *tied > version);
-        // A redone write may have derived older ones from the values that were just truncated.
+        // A redone write may have derived older ones from the values below `version`.
         self.dotted_writes
             .values_mut()
             .for_each(|log| log.writes.retain(|it| it.version >= version));
@@ -472,7 +474,13 @@ impl FilterMatch<'_> {
 }
 
 /// Records the value that one member of an update replaces, or the member itself if it is outdated.
-fn record_past_value(settings: &Settings, history: &mut History, change: &FieldChange) {
+/// `stored_scope` is that of the last write of the replaced value.
+fn record_past_value(
+    settings: &Settings,
+    history: &mut History,
+    change: &FieldChange,
+    stored_scope: WriteScope,
+) {
     let FieldChange { field, version, stored, is_outdated, has_shadowed_keys, .. } = *change;
     let key = change.get_top_level_key();
     let create_value = |value: Option<&str>| {
@@ -484,11 +492,12 @@ fn record_past_value(settings: &Settings, history: &mut History, change: &FieldC
         _ if has_shadowed_keys && !is_outdated => history.forget_values(key, version),
         Some((_, stored)) if is_outdated && stored.version > version => {
             let value = create_value((key == field.key).then_some(field.value));
-            history.record_late_value(key, (version, value), stored.version);
+            let scope = if key == field.key { WriteScope::Field } else { WriteScope::DottedKey };
+            history.record_late_value(key, (version, value), scope, stored.version);
         }
         Some((_, stored)) if !is_outdated && stored.version < version => {
             let value = create_value(stored.copy_value().as_deref());
-            history.record_replaced_value(key, (stored.version, value), version);
+            history.record_replaced_value(key, (stored.version, value), stored_scope, version);
         }
         _ => {}
     }

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::intervals::{PastValue, ValueInterval, WriteLog, insert_write, merge_oldest_intervals};
+use super::intervals::{
+    PastValue, ValueInterval, WriteLog, forget_dependent_values, insert_write,
+    merge_oldest_intervals,
+};
 use super::{ArrivalRange, DottedWrites, WriteVersion};
 
 /// Most stored intervals of a field.
@@ -19,6 +22,15 @@ const MAX_TIE_COUNT: usize = 8;
 
 /// Most fields of one document that have intervals.
 const MAX_FIELD_COUNT: usize = 256;
+
+/// What a write replaces of a top-level field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteScope {
+    DottedKey,
+    Field,
+    /// The field and the top-level dotted keys below it.
+    Document,
+}
 
 /// The value of one path that made a document match a filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +144,8 @@ impl History {
     pub fn iterate_fields(&self) -> impl Iterator<Item = (&str, &str)> {
         let values = self.values.iter().flat_map(|(key, intervals)| {
             let candidates = intervals.iter().filter_map(|it| it.value.list_candidates());
-            candidates.flatten().flatten().map(move |json| (&**key, json))
+            let flat_fields = intervals.iter().filter_map(|it| it.value.get_flat_fields());
+            candidates.flatten().flatten().chain(flat_fields).map(move |json| (&**key, json))
         });
         let writes = self.dotted_writes.values().flat_map(|object| &object.writes);
         let removed_keys = writes.clone().flat_map(|write| &write.removed_keys);
@@ -157,20 +170,25 @@ impl History {
     }
 
     /// Returns the newest known write of `interval` at or below `version`, or else its start.
-    fn find_previous_write(&self, interval: &ValueInterval, version: WriteVersion) -> WriteVersion {
+    pub fn find_previous_write(
+        &self,
+        interval: &ValueInterval,
+        version: WriteVersion,
+    ) -> WriteVersion {
         let writes = interval.iterate_writes(&self.write_log).chain([interval.last]);
         writes.filter(|written| *written <= version).fold(interval.first, Ord::max)
     }
 
-    /// Records that `key` had `value` from `version` until `new_version`.
+    /// Records that `key` had `value` from a write with `scope` at `version` until `new_version`.
     pub fn record_replaced_value(
         &mut self,
         key: &str,
         (version, value): (WriteVersion, PastValue),
+        scope: WriteScope,
         new_version: WriteVersion,
     ) {
         if version < new_version {
-            self.insert_value(key, version, value, new_version);
+            self.insert_value(key, (version, value), scope == WriteScope::DottedKey, new_version);
         }
     }
 
@@ -178,19 +196,36 @@ impl History {
     pub fn record_late_value(
         &mut self,
         key: &str,
-        (version, value): (WriteVersion, PastValue),
+        (version, mut value): (WriteVersion, PastValue),
+        scope: WriteScope,
         current_version: WriteVersion,
     ) {
-        let first = self.values.get(key).and_then(|intervals| intervals.first());
+        let old = self.values.get(key).into_iter().flatten().rfind(|it| it.first <= version);
+        let (is_object, has_dotted_keys) = match scope {
+            WriteScope::DottedKey => (old.is_some_and(|it| it.value.is_object()), true),
+            WriteScope::Field if !value.is_object() => (
+                false,
+                old.is_some_and(|it| it.has_dotted_keys && it.value.list_candidates().is_none()),
+            ),
+            WriteScope::Field | WriteScope::Document => (value.is_object(), false),
+        };
+        if has_dotted_keys {
+            value = PastValue::Unknown;
+        }
+        let is_changed = value == PastValue::Unknown || *self.find_value(key, version).0 != value;
         // Below `unknown_below`, the version of the next write is unknown too.
-        if version >= self.unknown_below || first.is_some_and(|first| first.first <= version) {
-            self.insert_value(key, version, value, current_version);
+        if version >= self.unknown_below || old.is_some() {
+            self.insert_value(key, (version, value), has_dotted_keys, current_version);
+        }
+        if is_changed && let Some(intervals) = self.values.get_mut(key) {
+            forget_dependent_values(intervals, version, (is_object, has_dotted_keys && !is_object));
         }
     }
 
     /// Makes every value of `key` below `current_version` unknown.
     pub fn forget_values(&mut self, key: &str, current_version: WriteVersion) {
         self.record_gap(key, (WriteVersion::LOWEST, current_version), PastValue::Unknown);
+        self.values.get_mut(key).into_iter().flatten().for_each(|it| it.has_dotted_keys = true);
     }
 
     /// Records that the writes of `key` between `floor` and `current_version` were not recorded.
@@ -220,8 +255,8 @@ impl History {
     fn insert_value(
         &mut self,
         key: &str,
-        version: WriteVersion,
-        value: PastValue,
+        (version, value): (WriteVersion, PastValue),
+        has_dotted_keys: bool,
         current_version: WriteVersion,
     ) {
         let write_mask = match value {
@@ -232,6 +267,7 @@ impl History {
             && let Some(intervals) = self.values.get_mut(key)
         {
             let write = ValueInterval::from_write(version, value, write_mask);
+            let write = ValueInterval { has_dotted_keys, ..write };
             insert_write(intervals, write, (&self.write_log, current_version));
             // One write adds up to three intervals, and its floor may drop the older ones.
             merge_oldest_intervals(intervals, MAX_INTERVAL_COUNT + 3);

@@ -22,6 +22,9 @@ pub(crate) enum PastValue {
     /// JSON values, and `None` for an absent field. A filter that matches none of them has a known
     /// result.
     OneOf(Vec<Option<String>>),
+    /// A JSON object of the field and the top-level dotted keys below it, which a newer object has
+    /// removed.
+    FlatFields(String),
 }
 
 impl PastValue {
@@ -29,10 +32,23 @@ impl PastValue {
         if json.len() <= MAX_PAST_VALUE_BYTES { Self::Json(json.to_owned()) } else { Self::Unknown }
     }
 
-    /// Returns `None` if any value is possible.
+    pub fn get_flat_fields(&self) -> Option<&str> {
+        match self {
+            Self::FlatFields(json) if json.starts_with('{') => Some(json),
+            _ => None,
+        }
+    }
+
+    /// Whether every candidate is an object.
+    pub(super) fn is_object(&self) -> bool {
+        let is_object = |value: &Option<&str>| value.is_some_and(|it| it.starts_with('{'));
+        self.list_candidates().is_some_and(|values| values.iter().all(is_object))
+    }
+
+    /// Returns `None` if any value is possible, and for [`Self::FlatFields`].
     pub fn list_candidates(&self) -> Option<Vec<Option<&str>>> {
         match self {
-            Self::Unknown => None,
+            Self::Unknown | Self::FlatFields(_) => None,
             Self::Absent => Some(vec![None]),
             Self::Json(json) => Some(vec![Some(json)]),
             Self::OneOf(values) => Some(values.iter().map(Option::as_deref).collect()),
@@ -103,15 +119,25 @@ pub(crate) struct ValueInterval {
     /// Whether the interval may have no write at all. If it has some, they set the last candidate.
     #[serde(default)]
     pub is_gap: bool,
+    /// Whether dotted keys may have contributed to `value`, which then depends on older writes.
+    #[serde(default)]
+    pub has_dotted_keys: bool,
 }
 
 impl ValueInterval {
     pub fn from_write(version: WriteVersion, value: PastValue, write_mask: u8) -> Self {
-        Self { first: version, last: version, value, write_mask, is_gap: false }
+        Self {
+            first: version,
+            last: version,
+            value,
+            write_mask,
+            is_gap: false,
+            has_dotted_keys: false,
+        }
     }
 
     pub fn from_gap(first: WriteVersion, last: WriteVersion, value: PastValue) -> Self {
-        Self { first, last, value, write_mask: 0, is_gap: true }
+        Self { first, last, value, write_mask: 0, is_gap: true, has_dotted_keys: false }
     }
 
     /// Iterates over the known versions of the writes that set a value.
@@ -131,8 +157,9 @@ impl ValueInterval {
         if version >= self.last {
             return vec![head, write];
         }
-        let create_gap = |end, old_value: &PastValue| {
-            Self::from_gap(version.get_successor(), end, write.value.compute_union(old_value))
+        let create_gap = |end, old_value: &PastValue| Self {
+            has_dotted_keys: self.has_dotted_keys,
+            ..Self::from_gap(version.get_successor(), end, write.value.compute_union(old_value))
         };
         match &self.value {
             PastValue::Unknown => vec![head],
@@ -195,17 +222,39 @@ pub(super) fn insert_write(
         if is_same {
             earlier.last = earlier.last.max(later.last);
             earlier.write_mask |= later.write_mask;
+            earlier.has_dotted_keys |= later.has_dotted_keys;
         }
         is_same
     });
 }
 
+/// Makes the values unknown that depend on a changed value at `version`. `is_object` is whether the
+/// field is an object there, and `has_flat_keys` whether unrecorded top-level dotted keys may be
+/// stored beside it. Those last until the next object.
+pub(super) fn forget_dependent_values(
+    intervals: &mut [ValueInterval],
+    version: WriteVersion,
+    (is_object, mut has_flat_keys): (bool, bool),
+) {
+    for interval in intervals.iter_mut().filter(|it| it.last > version) {
+        if interval.has_dotted_keys {
+            has_flat_keys |= !is_object;
+        } else if !interval.is_gap && (!has_flat_keys || interval.value.is_object()) {
+            return;
+        } else if !has_flat_keys {
+            continue;
+        }
+        (interval.value, interval.has_dotted_keys) = (PastValue::Unknown, true);
+    }
+}
+
 /// Merges the oldest `intervals` into one, so that at most `max_count` remain.
 pub(super) fn merge_oldest_intervals(intervals: &mut Vec<ValueInterval>, max_count: usize) {
     while intervals.len() > max_count {
-        let ValueInterval { first, value, write_mask, .. } = intervals.remove(0);
+        let ValueInterval { first, value, write_mask, has_dotted_keys, .. } = intervals.remove(0);
         let next = &mut intervals[0];
         (next.first, next.value, next.is_gap) = (first, value.compute_union(&next.value), false);
         next.write_mask |= write_mask;
+        next.has_dotted_keys |= has_dotted_keys;
     }
 }

@@ -16,7 +16,7 @@ mod write_table;
 pub(crate) use arrival::ArrivalRange;
 pub(crate) use dotted_writes::{DottedWrites, KeyWrite, RemovedKey, ValueKind};
 pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
-pub(crate) use history::{FloorCondition, History, MatchedValue};
+pub(crate) use history::{FloorCondition, History, MatchedValue, WriteScope};
 pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue, ValueInterval};
 pub(crate) use large_objects::{
     are_overlapping, create_past_value, is_large_object, may_omit_paths, prune_object,

@@ -6,7 +6,7 @@ use super::{
     DocumentEditor, Field, Fields, KeyIndex, Node, Shadowing, list_shadowed_keys, locate_field,
 };
 use crate::versioning::{RemovedKey, ValueKind, WriteVersion};
-use crate::{RawField, get_top_level_name};
+use crate::{RawField, get_top_level_name, iterate_parent_paths};
 
 impl Node<'_> {
     fn from_kind(kind: ValueKind) -> Self {
@@ -98,6 +98,17 @@ impl<'a> DocumentEditor<'a> {
             let Ok(Some((index, Some(rest)))) = locate_field(fields, key) else { return };
             ((fields, key_index), key) = (fields[index].enter_object(), rest);
         }
+    }
+
+    /// Whether `key` is stored as a dotted key beside an object that it would lead into.
+    pub fn is_beside_object(&mut self, key: &str) -> bool {
+        let mut is_beside_object = false;
+        self.visit_objects(key, |fields, _, rest| {
+            is_beside_object |= fields.get(rest).is_some_and(Field::is_present)
+                && iterate_parent_paths(rest)
+                    .any(|it| fields.get(it).is_some_and(Field::is_object));
+        });
+        is_beside_object
     }
 
     /// Lists the keys that `field` removes if it is an array, with their values and versions.

@@ -9,7 +9,8 @@ use itertools::Itertools;
 use crate::update::editor::{FieldChange, Shadowing, visit_nested_paths};
 use crate::update::past_state::{DottedWriteMap, has_recorded_values};
 use crate::versioning::{
-    DottedWrites, History, KeyWrite, PastValue, ValueKind, WriteVersion, are_overlapping,
+    DottedWrites, History, KeyWrite, PastValue, ValueKind, WriteScope, WriteVersion,
+    are_overlapping,
 };
 use crate::{RawField, Settings, get_top_level_name, push_field, strip_parent_path};
 
@@ -103,6 +104,18 @@ pub(super) fn derive_writes<'a>(
             .map(|it| KeyWrite { version: it.first, value: "0", gap: None, ..last.clone() });
     }
     first.into_iter().chain([last])
+}
+
+/// Returns the scope of the last write of the older field that `change` replaces or leads into.
+pub(super) fn find_stored_scope(logs: &DottedWriteMap, change: &FieldChange) -> WriteScope {
+    if let Some((key, stored)) = change.stored.filter(|(_, it)| it.version < change.version)
+        && let Some(log) = logs.get(get_top_level_name(key))
+        && (log.dropped >= stored.version
+            || log.writes.iter().rev().any(|it| it.is_nested && it.version == stored.version))
+    {
+        return WriteScope::DottedKey;
+    }
+    WriteScope::Field
 }
 
 /// Logs a `change` that is not outdated, if it `is_required` or its result does not imply it. `gap`

@@ -1,6 +1,7 @@
 //! Recognizes the repeated writes to an object, which leave its past values valid.
 
 use super::VersionedDocument;
+use super::key_log::may_have_members;
 use crate::update::decision::Action;
 use crate::update::editor::DocumentEditor;
 use crate::versioning::{ValueInterval, WriteVersion, create_past_value};
@@ -27,13 +28,24 @@ impl VersionedDocument<'_> {
             return false;
         }
         let (past_value, write_version) = self.history.find_value(name, version);
-        let Some(&[Some(value)]) = past_value.list_candidates().as_deref() else { return false };
-        if write_version != version || !value.starts_with('{') {
+        if write_version != version {
             return false;
         }
         let fields = iterate_fields(action.get_row());
         let fields = Vec::from_iter(fields.filter(|it| get_top_level_name(it.key) == name));
+        if let Some(stored) = past_value.get_flat_fields() {
+            let is_repeated = |field: &RawField| {
+                !may_have_members(field.value)
+                    && iterate_fields(stored)
+                        .any(|it| (it.key, it.value) == (field.key, field.value))
+            };
+            return fields.iter().all(is_repeated)
+                && (matches!(action, Action::Update(_))
+                    || fields.len() == iterate_fields(stored).count());
+        }
+        let Some(&[Some(value)]) = past_value.list_candidates().as_deref() else { return false };
         match (action, &fields[..]) {
+            _ if !value.starts_with('{') => false,
             (_, &[field]) if field.key == name => {
                 create_past_value(&self.rules.schema.settings, field) == *past_value
             }

@@ -7,13 +7,16 @@ use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lockstep_types::ApiError;
 
-use super::key_log::{MAX_DOTTED_WRITE_COUNT, derive_writes, log_change, may_have_members};
+use super::key_log::{
+    MAX_DOTTED_WRITE_COUNT, derive_writes, find_stored_scope, log_change, may_have_members,
+};
 use super::{VersionedDocument, create_order_error, record_past_value};
 use crate::update::decision::Action;
 use crate::update::editor::{FieldChange, Shadowing, has_nested_path};
 use crate::update::past_state::has_recorded_values;
 use crate::versioning::{
-    KeyWrite, ValueInterval, ValueKind, WriteVersion, are_overlapping, create_past_value,
+    KeyWrite, ValueInterval, ValueKind, WriteScope, WriteVersion, are_overlapping,
+    create_past_value,
 };
 use crate::{
     RawField, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
@@ -365,6 +368,7 @@ impl<'a> VersionedDocument<'a> {
         for field in iterate_fields(row).filter(|field| tied_keys.contains(field.key)) {
             self.check_gaps(&replay.writes, (field.key, version), 0)?;
         }
+        let flat_histories = self.list_flat_histories(row, version, replay);
         let Self { rules, editor, history, dotted_writes, .. } = self;
         let (Replay { writes, fields, .. }, settings) = (replay, &rules.schema.settings);
         let is_removed = |key: &str| writes.skips_key_below_array(key, 0);
@@ -372,6 +376,7 @@ impl<'a> VersionedDocument<'a> {
         let outcome = rules.merge_update(editor, (row, version), is_removed, |change| {
             let key = change.get_top_level_key();
             let old_version = fields.old_versions.get(key).copied();
+            let stored_scope = find_stored_scope(dotted_writes, &change);
             if !change.is_outdated {
                 let flags = (tied_keys.contains(change.field.key), &fields.placeholders);
                 log_change((settings, history), dotted_writes, &change, None, flags);
@@ -382,10 +387,10 @@ impl<'a> VersionedDocument<'a> {
             }
             match old_version {
                 _ if !has_recorded_values(settings, key) => {}
-                None => record_past_value(settings, history, &change),
+                None => record_past_value(settings, history, &change, stored_scope),
                 Some(current) if key == change.field.key => {
                     let value = create_past_value(settings, change.field);
-                    history.record_late_value(key, (version, value), current);
+                    history.record_late_value(key, (version, value), WriteScope::Field, current);
                 }
                 Some(_) => {}
             }
@@ -394,6 +399,7 @@ impl<'a> VersionedDocument<'a> {
             applied_keys.extend(iterate_fields(row).map(|field| field.key));
         }
         applied_keys.iter().try_for_each(|key| self.check_gaps(writes, (key, version), 0))?;
+        flat_histories.into_iter().for_each(|it| self.record_flat_history(it, version));
         Ok((applied_keys, outcome?))
     }
 
@@ -507,14 +513,10 @@ impl<'a> VersionedDocument<'a> {
             if let Some([first, last]) = parent.gap
                 && first <= version
                 && self.editor.get_version(key).is_none()
-                && matches!(
-                    self.editor.find_kind(parent.key),
-                    Some(ValueKind::Object | ValueKind::Array)
-                )
                 && (self.find_logged_version(key, sets_parent)).is_none_or(|written| {
                     (written < version || first == version) && written <= last
                 })
-                && !writes.removes_key(key, start)
+                && self.depends_on_parent_kind(writes, (key, parent.key), start)
                 && !writes.overlaps_version_2
             {
                 return Err(self.create_error(format_args!(
@@ -525,6 +527,21 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the kind of `parent` decides if `key` outlasts the entries of `writes` from `start` on.
+    fn depends_on_parent_kind(
+        &mut self,
+        writes: &NewerWrites,
+        (key, parent): (&str, &str),
+        start: usize,
+    ) -> bool {
+        let name = get_top_level_name(key);
+        matches!(self.editor.find_kind(parent), Some(ValueKind::Object | ValueKind::Array))
+            && !writes.removes_key(key, start)
+            // If `parent` is a scalar, `key` enters the object beside it, which `parent` never replaces.
+            || self.editor.is_beside_object(parent)
+                && writes.iterate_parents(key, start).all(|it| it.key != name)
     }
 
     /// Like [`Self::check_gaps`], for an array that may remove `key` and is no longer in the log.

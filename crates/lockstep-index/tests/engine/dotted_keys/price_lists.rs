@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
+use lockstep_types::ErrorCode;
 use serde_json::{Value, json};
 
 use super::{create_row, create_task, create_upgraded_engine, export_versions, read_last_document};
@@ -109,30 +110,73 @@ fn a_late_row_does_not_replay_the_siblings_of_its_key() {
     assert!(descending < ascending * 15, "descending rows take {descending:?}, not {ascending:?}");
 }
 
-/// A known issue. The past value after a dotted key keeps the members of the previous object.
-#[test]
-#[should_panic(expected = "the filter read an outdated member")]
-fn a_late_filter_reads_a_late_object_below_a_dotted_key() {
-    let writes = [
-        (1, r#"POST"z":1,"q":{"supplier":"north"}"#),
-        (3, r#""q.price":7"#),
-        (5, r#""q":{"supplier":"east"}"#),
-        (2, r#""q":{"supplier":"south"}"#),
-        (4, "FILTERq.supplier = south"),
-    ];
-    let document = read_last_document(&create_upgraded_engine(&[], &writes));
-    let expected = Some(create_row(1, r#""q":{"supplier":"east"}"#));
-    assert_eq!(document, expected, "the filter read an outdated member");
+/// Asserts that the last of `writes` fails and changes nothing, or gives the result of version order.
+fn assert_last_write_is_exact_or_refused(writes: &[(usize, &str)]) {
+    let (&(version, write), delivered) = writes.split_last().unwrap();
+    let engine = create_upgraded_engine(&[], delivered);
+    let accepted = match engine.apply_task(create_task(1, write).with_version(version)).error {
+        Some(error) if error.code == ErrorCode::InvalidDocumentVersion => delivered,
+        _ => writes,
+    };
+    let reference = create_upgraded_engine(&[], &accepted.iter().copied().sorted().collect_vec());
+    assert_eq!(read_last_document(&engine), read_last_document(&reference), "{writes:?}");
 }
 
-/// A known issue.
+const NORTH_REPLACEMENT: (usize, &str) = (1, r#"POST"z":1,"q":{"supplier":"north","price":1}"#);
+const EAST_UPDATE: (usize, &str) = (9, r#""q":{"supplier":"east"}"#);
+
 #[test]
-#[should_panic(expected = "the repeat failed")]
-fn a_repeated_flat_row_succeeds_below_a_filter_and_a_newer_object() {
-    let writes = [
-        r#""supplier":"north","p.net":102,"p.gross":2"#,
-        FREE_PART_DELETION,
-        r#""supplier":"north","p":{"net":104,"gross":4},"stock":5"#,
+fn a_late_filter_reads_a_late_object_below_a_dotted_key() {
+    let late_writes = [
+        r#""q":{"supplier":"south"}"#,
+        r#""q.supplier":"south""#,
+        r#"POST"z":2,"q":{"supplier":"south"}"#,
     ];
-    assert_repeats_change_nothing(&writes, &[1]);
+    let filters = ["FILTERq.supplier = south", "FILTERq.supplier = north"];
+    for (update, late, filter) in
+        iproduct!([r#""q.price":7"#, r#""q.price":1"#], late_writes, filters)
+    {
+        for [first, last] in [[(2, late), (4, filter)], [(4, filter), (2, late)]] {
+            assert_last_write_is_exact_or_refused(&[
+                NORTH_REPLACEMENT,
+                (3, update),
+                EAST_UPDATE,
+                first,
+                last,
+            ]);
+        }
+    }
+}
+
+#[test]
+fn a_late_object_keeps_the_past_values_above_a_newer_object() {
+    let writes = [
+        NORTH_REPLACEMENT,
+        (3, r#""q":{"supplier":"west"}"#),
+        (4, r#""q.price":7"#),
+        EAST_UPDATE,
+        (2, r#""q":{"supplier":"south"}"#),
+        (5, "FILTERq.supplier = west"),
+    ];
+    let document = read_last_document(&create_upgraded_engine(&[], &writes));
+    assert_eq!(document, Some(create_row(1, EAST_UPDATE.1)));
+}
+
+#[test]
+fn a_late_filter_reads_a_flat_row_below_a_newer_object() {
+    let writes =
+        [(1, r#""z":1,"q.supplier":"north""#), EAST_UPDATE, (2, "FILTERq.supplier = north")];
+    let document = read_last_document(&create_upgraded_engine(&[], &[writes, writes].concat()));
+    assert_eq!(document, Some(create_row(1, EAST_UPDATE.1)));
+}
+
+#[test]
+fn a_repeated_flat_row_succeeds_below_a_filter_and_a_newer_object() {
+    let object = r#""supplier":"north","p":{"net":104,"gross":4},"stock":5"#;
+    for method in ["", "POST"] {
+        let row = &format!(r#"{method}"supplier":"north","p.net":102,"p.gross":2"#);
+        assert_repeats_change_nothing(&[row, FREE_PART_DELETION, object], &[1, 2, 3, 1]);
+        let writes = [row, FREE_PART_DELETION, r#""p.net":103"#, FREE_PART_DELETION, object];
+        assert_repeats_change_nothing(&writes, &[1, 2, 3, 4, 5, 3, 1]);
+    }
 }

@@ -103,24 +103,41 @@ fn check_seeds(
     version_count: usize,
     filter_probability: f64,
 ) -> f64 {
+    check_generated_writes(
+        seeds,
+        write_count,
+        version_count,
+        filter_probability > 0.0,
+        |random, index| {
+            if !random.random_bool(filter_probability) {
+                return generate_write(random, index);
+            }
+            let path = ["p", "p.a", "p.b", "p.a.b"].choose(random).unwrap();
+            format!("FILTER{path} >= {}", random.random_range(0..=index))
+        },
+    )
+}
+
+/// Like `check_seeds`. `generate_write` returns the write with an index.
+fn check_generated_writes(
+    seeds: impl IntoIterator<Item = u64>,
+    write_count: usize,
+    version_count: usize,
+    has_filters: bool,
+    generate_write: impl Fn(&mut StdRng, usize) -> String,
+) -> f64 {
     let (engine, reference) = (TestEngine::new(), TestEngine::new());
     let (mut task_count, mut refused_count) = (0, 0);
     for seed in seeds {
         let random = &mut StdRng::seed_from_u64(seed);
-        let mut writes = Vec::from_iter((0..write_count).map(|index| {
-            let write = match random.random_bool(filter_probability) {
-                true => {
-                    let path = ["p", "p.a", "p.b", "p.a.b"].choose(random).unwrap();
-                    format!("FILTER{path} >= {}", random.random_range(0..=index))
-                }
-                false => generate_write(random, index),
-            };
-            (index * version_count / write_count + 1, write)
-        }));
+        let mut writes =
+            Vec::from_iter((0..write_count).map(|index| {
+                (index * version_count / write_count + 1, generate_write(random, index))
+            }));
         writes.extend_from_within(random.random_range(0..write_count - 1)..);
         writes.truncate(write_count + 2);
         writes.shuffle(random);
-        reset_index(&engine, Some("v"), filter_probability > 0.0 || seed % 2 == 0);
+        reset_index(&engine, Some("v"), has_filters || seed % 2 == 0);
         let mut accepted = Vec::new();
         for write in &writes {
             accepted.push(write);
@@ -169,6 +186,35 @@ fn nested_writes_with_equal_versions_give_the_result_of_version_order() {
 #[test]
 fn nested_writes_and_filters_give_the_result_of_version_order() {
     assert!(run_seeds(7, 7, 0.2) < 0.15);
+}
+
+/// Values recur, and each row has a field of its own, which shows whether a filter has deleted it.
+fn generate_price_write(random: &mut StdRng, index: usize) -> String {
+    let members = [
+        r#""p":{"a":A,"b":B}"#,
+        r#""p":{"a":A,"b":B}"#,
+        r#""p":{"a":A}"#,
+        r#""p":null"#,
+        r#""p.a":A"#,
+        r#""p.b":B"#,
+        r#""p.a":A,"p.b":B"#,
+    ];
+    let row = format!(r#"{},"w{index}":1"#, members.choose(random).unwrap());
+    let [first, second] = [(); 2].map(|()| random.random_range(0..2).to_string());
+    let row = row.replace('A', &first).replace('B', &second);
+    match random.random_range(0..20) {
+        0 => "DELETE".to_owned(),
+        1 | 2 => format!("POST{row}"),
+        3..7 => format!("FILTER{} = {first}", ["p.a", "p.b"].choose(random).unwrap()),
+        _ => row,
+    }
+}
+
+#[test]
+fn price_updates_and_filters_give_the_result_of_version_order() {
+    assert!(
+        check_generated_writes(0..read_seed_count() * 4, 7, 7, true, generate_price_write) < 0.15
+    );
 }
 
 #[test]
@@ -266,9 +312,8 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
     }
 }
 
-/// A known issue: a late `p.a.b` remains after a replacement has stored the path `p.a` twice.
+/// A late `p.a.b` follows a replacement that has stored the path `p.a` twice.
 #[test]
-#[should_panic(expected = r#""a.b":[19]"#)]
 fn nested_writes_give_the_result_of_version_order_in_seed_8130() {
     check_seeds([8130], 24, 24, 0.0);
 }
