@@ -13,6 +13,7 @@
 | Apply the key | An old list reverts a newer price |
 | Apply it only if the object lacks it | An old list restores a key that a newer whole object removed |
 | Fail if the stored value differs | Every repeat of a list that was superseded before the upgrade fails |
+| Fail only if another field of the row applies, which rules out a repeat | None, but a late list of `stock` and `price.net` fails below a newer `price.net` |
 
 None was built. A `POST` or a whole object at or above the versions that 0.2.0 stored ends the ambiguity.
 

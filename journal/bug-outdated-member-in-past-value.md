@@ -6,6 +6,10 @@
 
 **Cause**, from reading the code. The past value at 3 is the whole object, with the `net` of version 1. The object at 5 has cleared the undo log, so the late write replays nothing, and `record_late_value` takes the value at 3 as independent of it.
 
-**Open.** No fix was tried. An interval would have to record that a dotted key began it, and become unknown after a late write that changes its predecessor.
+**Fix.** An interval records whether dotted keys contributed to its value. A late write that changes the preceding value makes such intervals unknown, up to the next whole value. A filter that needs one fails its task, as it does while the undo log exists. The same rule covers a late dotted key, `POST` or deletion, and a late dotted key that stays beside a scalar until the next object. A filter's floor no longer counts a member as fixed since an update of its sibling.
 
-**Test.** `a_late_filter_reads_a_late_object_below_a_dotted_key` is expected to fail.
+**Not built.** Computing the new past values needs the keys of each write, and intervals with equal values could no longer be merged.
+
+**Tests.** `a_late_filter_reads_a_late_object_below_a_dotted_key` has 24 histories, and accepts a refusal or the result of version order. The seeded model missed the bug because its values never recur and a deletion left no trace in most documents; `price_updates_and_filters_give_the_result_of_version_order` has both.
+
+**Cost.** Those refusals, and one byte for each interval in the unreleased stamp format of cluster version 3.

@@ -7,4 +7,5 @@
   attribute give equal tasks (`no_write_outcome_depends_on_an_excluded_value`).
 - **Rejected, not built:** hiding the count leaves the same signal in the visible attributes of the write. Refusing
   the key's writes to a versioned index breaks write-only keys, which the 0.2.0 manual allows.
-- **Test:** `no_write_outcome_depends_on_an_excluded_version` is expected to fail.
+- **Test:** `no_write_outcome_depends_on_an_excluded_version` is expected to fail. It also compares the visible
+  documents, which version order requires to differ, so only a refusal of the write can make it pass.

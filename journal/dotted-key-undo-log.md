@@ -16,9 +16,7 @@ A late array also fails if a newer dotted key would then lead through it, unless
 
 **Not built.** Replaying forward from a copy of the last whole object is simpler, but a price list with `product.price` would then store every `product` twice.
 
-**Mistakes that the models found.** The keys that an array removes must be restored by its undo. A dropped write must hand its old kind to the next one, unless only one of them was nested. Leaving the kept keys of cluster version 2 out of the replay reordered the writes below them; they are now replayed, and only exempt from removal. A replaced object is always logged, since its key may stand beside an object with the same path. A flag for each field missed an object that cluster version 2 had already replaced with `null`.
-
-**Open.** In one history of 18 writes, a `POST` stores a path twice, as `"p": {"a": 1}` and `"p.a": 1`, and a late `p.a.b` enters the wrong one. The cause is not established. `nested_writes_give_the_result_of_version_order_in_seed_8130` is expected to fail.
+**Mistakes that the models found.** The keys that an array removes must be restored by its undo. A dropped write must hand its old kind to the next one, unless only one of them was nested. Leaving the kept keys of cluster version 2 out of the replay reordered the writes below them; they are now replayed, and only exempt from removal. A replaced object is always logged, since its key may stand beside an object with the same path. A flag for each field missed an object that cluster version 2 had already replaced with `null`. The check of gaps missed [a path that is stored twice](bug-late-key-below-duplicate-path.md).
 
 **Limits.** About one in 3,000 seeds of the upgrade model fails beyond seed 14,000, with three levels of keys: an older write adds the object that absorbs a newer key in version order, or a repeated row leads through an array, as it would without versions.
 

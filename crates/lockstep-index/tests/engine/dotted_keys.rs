@@ -447,7 +447,12 @@ fn a_dotted_key_hides_no_late_object_from_a_filter_that_has_deleted_the_document
 #[should_panic(expected = "the dotted key is restored")]
 fn a_repeated_dotted_key_stays_removed_with_its_object_of_version_2() {
     let key = (2, r#""p.net":2"#);
-    let engine = create_upgraded_engine(&[(1, r#""p":{}"#), key, (3, r#""p":null"#)], &[key]);
+    let engine = create_upgraded_engine(&[(1, r#""p":{}"#), key, (3, r#""p":null"#)], &[]);
+    // In this history `key` is late, and must apply.
+    let flat_table = create_upgraded_engine(&[(1, r#""p":1"#), (3, r#""p":null"#)], &[]);
+    assert_eq!(read_last_document(&engine), read_last_document(&flat_table));
+    assert_eq!(export_versions(&engine), export_versions(&flat_table));
+    assert_eq!(engine.apply_task(create_task(1, key.1).with_version(key.0)).error, None);
     assert_eq!(
         read_last_document(&engine),
         Some(create_row(1, r#""p":null"#)),

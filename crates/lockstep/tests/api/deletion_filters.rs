@@ -1,8 +1,10 @@
 //! Deletions that are refused before they are registered.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::{assert_error, start_cluster};
 
@@ -50,5 +52,46 @@ async fn cluster_version_2_refuses_a_deletion_of_documents_that_a_search_exclude
         client.get_json("/indexes/parts/documents").await?["results"],
         json!([documents[0]])
     );
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes() -> Result<()>
+{
+    let (mut cluster, client) = start_cluster(1, &["--max-cluster-version", "2"]).await?;
+    let settings = json!({"filterableAttributes": ["offers.ended"]});
+    client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    let (path, filter) = ("/indexes/parts/documents", "NOT offers.{ended != true}");
+    let rows = (1..5000)
+        .map(|id| json!({"id": id, "name": format!("pad {id}"), "offers": [{"shop": "north"}]}));
+    let feed = Value::from_iter(rows.chain([json!({"id": 0, "offers": [{"ended": true}]})]));
+    for (deletion_path, body) in [
+        (format!("{path}/delete"), json!({"filter": filter})),
+        (
+            format!("{path}?deleteMissing=true&maxDeletedFraction=1&filter={filter}"),
+            json!([{"id": 0}]),
+        ),
+    ] {
+        client.run_task(Method::DELETE, path, &json!({})).await?;
+        let is_registered = Cell::new(false);
+        let upload = async {
+            let result = client.submit_task(Method::POST, path, &feed).await;
+            is_registered.set(true);
+            result
+        };
+        let deletion = async {
+            while !is_registered.get()
+                && client.get_json("/cluster").await?["writeQueue"][0].is_null()
+            {}
+            client.send_json(Method::POST, &deletion_path, &body).await
+        };
+        let (task_uid, response) = tokio::try_join!(upload, deletion)?;
+        // A node that needs over 5 s to apply the feed answers 503.
+        if response.status != 503 {
+            assert_error(&response, 400, "invalid_document_filter");
+        }
+        client.wait_for_task(task_uid).await?;
+        assert_eq!(client.get_json(path).await?["total"], 5000);
+    }
     cluster.verify_convergence().await
 }

@@ -201,7 +201,8 @@ async fn rules_that_would_restrict_less_than_they_say_are_refused() -> Result<()
     cluster.verify_convergence().await
 }
 
-/// Sends `documents` to both twin indexes with a restricted key. Returns whether the tasks differ.
+/// Sends `documents` to both twin indexes with a restricted key. Returns whether the tasks or the
+/// visible documents differ.
 async fn compare_twin_writes(settings: Value, documents: &[Value]) -> Result<bool> {
     let (_cluster, master) = start_cluster(1, &[]).await?;
     for path in ["/indexes/first/settings", "/indexes/other/settings"] {
@@ -223,7 +224,8 @@ async fn compare_twin_writes(settings: Value, documents: &[Value]) -> Result<boo
                 let task = client
                     .wait_for_task(client.submit_task(method, &path, document).await?)
                     .await?;
-                outcomes.push(json!([task["status"], task["details"], task["error"]]));
+                let stored = client.get_json(&format!("{path}/1")).await?;
+                outcomes.push(json!([task["status"], task["details"], task["error"], stored]));
             }
         }
     }
@@ -242,7 +244,7 @@ async fn no_write_outcome_depends_on_an_excluded_value() -> Result<()> {
 #[should_panic(expected = "the outcome depends on the excluded version")]
 async fn no_write_outcome_depends_on_an_excluded_version() {
     let (settings, documents) =
-        (json!({"versionAttribute": "secret"}), [json!({"id": 1, "secret": 15})]);
+        (json!({"versionAttribute": "secret"}), [json!({"id": 1, "secret": 15, "stock": 1})]);
     let is_different = compare_twin_writes(settings, &documents).await.unwrap();
     assert!(!is_different, "the outcome depends on the excluded version");
 }
