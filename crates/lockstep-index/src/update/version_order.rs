@@ -490,6 +490,8 @@ fn record_past_value(
     };
     match stored {
         _ if has_shadowed_keys && !is_outdated => history.forget_values(key, version),
+        // An earlier row of the payload may have removed a dotted key that has past values.
+        None if !is_outdated => drop(history.values.remove(key)),
         Some((_, stored)) if is_outdated && stored.version > version => {
             let value = create_value((key == field.key).then_some(field.value));
             let scope = if key == field.key { WriteScope::Field } else { WriteScope::DottedKey };

@@ -489,7 +489,12 @@ impl<'a> VersionedDocument<'a> {
 
     /// Makes the past values unknown that lack the late write.
     pub(super) fn forget_replayed_values(&mut self, replay: &Replay) {
-        for key in &replay.fields.invalid_keys {
+        let UndoneFields { old_versions, invalid_keys, .. } = &replay.fields;
+        // A changed parent may remove or absorb the past values of a top-level dotted key.
+        let has_invalid_parent =
+            |key| iterate_parent_paths(key).any(|it| invalid_keys.contains(it));
+        let dotted_keys = old_versions.keys().filter(|key| has_invalid_parent(key)).sorted();
+        for key in invalid_keys.iter().chain(dotted_keys) {
             if let Some(current) = self.editor.get_version(key)
                 && has_recorded_values(&self.rules.schema.settings, key)
             {

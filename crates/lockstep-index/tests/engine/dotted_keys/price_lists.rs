@@ -180,3 +180,26 @@ fn a_repeated_flat_row_succeeds_below_a_filter_and_a_newer_object() {
         assert_repeats_change_nothing(&writes, &[1, 2, 3, 4, 5, 3, 1]);
     }
 }
+
+#[test]
+fn a_late_filter_reads_no_dotted_key_that_an_object_has_removed() {
+    let writes = [
+        (1, r#""q.supplier":"north","z":1"#),
+        (2, r#""q.supplier":"north""#),
+        (4, r#""q":null"#),
+        (6, r#""q.supplier":"south""#),
+        (3, r#""q":{}"#),
+    ];
+    let deletion = (5, "FILTERq.supplier = north");
+    assert_last_write_is_exact_or_refused(&[&writes[..], &[deletion]].concat());
+
+    let engine = create_upgraded_engine(&[], &[]);
+    let rows = writes
+        .iter()
+        .sorted()
+        .map(|(version, row)| create_row(1, &format!(r#"{row},"v":{version}"#)));
+    assert_eq!(engine.apply_task(Task::update_documents(Value::from_iter(rows))).error, None);
+    let expected = read_last_document(&engine);
+    assert_eq!(engine.apply_task(create_task(1, deletion.1).with_version(deletion.0)).error, None);
+    assert_eq!(read_last_document(&engine), expected);
+}
