@@ -10,6 +10,6 @@
 
 **Not built.** Computing the new past values needs the keys of each write, and intervals with equal values could no longer be merged.
 
-**Tests.** `a_late_filter_reads_a_late_object_below_a_dotted_key` has 24 histories, and accepts a refusal or the result of version order. The seeded model missed the bug because its values never recur and a deletion left no trace in most documents; `price_updates_and_filters_give_the_result_of_version_order` has both.
+**Tests.** `a_late_filter_reads_a_late_object_below_a_dotted_key` has 24 histories, and accepts a refusal or the result of version order. The seeded model `price_updates_and_filters_give_the_result_of_version_order` adds recurring values and equality filters.
 
-**Cost.** Those refusals, and one byte for each interval in the unreleased stamp format of cluster version 3.
+**Cost.** In 4,000 shuffled histories of nested writes and filters, 1,015 instead of 887 of about 33,700 tasks are refused. Of 3,000 histories that arrive in order and are then repeated, three newly fail, each at a write older than the last two values. One byte for each interval in the unreleased stamp format of cluster version 3.
