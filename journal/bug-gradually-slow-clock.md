@@ -47,9 +47,14 @@ them. The baselines were kept by process id.
 
 **Test.** `clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp`.
 
-**Open.** The restarted voter has no baseline of its own clock, so timestamps follow it if it becomes the leader. That
-needs a stored baseline, which was not tried. The expected failure is
-`clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads`.
+That fix left the restarted voter without a baseline of its own clock, so timestamps followed it once it became the
+leader. A new process now compares its first sample of every clock with the stored known time, which also covers a
+restart of both voters. Storing the baselines was rejected, since the known time serves without a new record. The tests
+are `clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads` and
+`clock_with_steps_across_restarts_of_both_running_voters_moves_no_timestamp`.
+
+**Cost.** None in speed. A clock that was already behind the known time counts as stepped after a restart, for ten
+times its offset.
 
 ## Proof that no protocol passes those two tests
 

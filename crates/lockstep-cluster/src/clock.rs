@@ -221,6 +221,7 @@ impl ClusterClock {
     /// Whether a wall clock has stepped back since `is_median_behind` was last `false`. A step that
     /// leaves the median at the known time is the correction of a fast clock.
     fn detect_backward_step(&self, is_median_behind: bool) -> bool {
+        let known_time = self.known_time.lock().filter(|_| is_median_behind);
         let mut detector = self.backward_steps.lock();
         if !is_median_behind {
             *detector = BackwardStepDetector::default();
@@ -229,6 +230,7 @@ impl ClusterClock {
         let own_sample = (None, (self.read_clock(), self.clock.get_boot_time()));
         detector.record_readings(
             samples.iter().map(|(id, sample)| (Some(*id), *sample)).chain([own_sample]),
+            known_time,
         )
     }
 

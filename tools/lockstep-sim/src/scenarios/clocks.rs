@@ -204,9 +204,25 @@ fn clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp(
     });
 }
 
-/// A node keeps no baseline of its own clock across a restart.
+fn assert_steps_across_joint_restarts_are_ignored(simulation: &mut Simulation, step_micros: i64) {
+    assert_timestamp_is_right(simulation, &[0, 0]);
+    for step in 1..=12 {
+        (0..2).for_each(|index| simulation.kill_process(index));
+        simulation.hosts[1].clock.set_error(0.0, step * step_micros);
+        simulation.start_hosts(&[0, 1]);
+        simulation.run_for_millis(2500);
+    }
+    simulation.run_for_millis(15_000);
+    assert_timestamp_matches_host(simulation, 0);
+}
+
 #[test]
-#[should_panic(expected = ", expected")]
+fn clock_with_steps_across_restarts_of_both_running_voters_moves_no_timestamp() {
+    run_cluster(3, |it, _, _| assert_steps_across_joint_restarts_are_ignored(it, -1_000_000));
+    run_cluster(3, |it, _, _| assert_steps_across_joint_restarts_are_ignored(it, 1_000_000));
+}
+
+#[test]
 fn clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads() {
     run_cluster(3, |simulation, _, _| {
         let (faulty, reference) = step_clock_across_restarts(simulation);
