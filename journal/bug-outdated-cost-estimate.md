@@ -16,8 +16,14 @@ thousand queued price changes would be prepared one after the other.
 
 Behind a feed and a swap, another index's task waited 7 s before both fixes, and 0.5 s after.
 
-**Still open** behind feeds below 8 MiB. With a wait for those too, 2 of 300 simulator seeds failed, one of them on
-write order, and none without it. The cause was not found, so that wait was removed.
+**Feeds below 8 MiB** had no such effect, although a queued write can follow any number of them. A write in the
+logged queue now also waits for each earlier prepared feed of its index. Any other write misses only the feeds that
+are being applied when it arrives, and does not wait for them.
+
+**Failed attempts.** A wait of every write for those feeds failed 2 of 300 simulator seeds, and later 1 of 400. That
+seed broke the write order across seven leader changes, with faults on three of four voters' clocks. Its log points to
+the new leader's comparison of logged arrival times, and not to the wait, but that is unconfirmed. That wait would also
+delay price changes throughout a feed that is sent in parts.
 
 A leader that is more than a lease period behind still estimates against its old version, and a new leader
 does not wait for the changes that its predecessor registered.
@@ -25,4 +31,4 @@ does not wait for the changes that its predecessor registered.
 **Test.** The `cost_of_a_write_*` scenarios of the simulator. They cover the wait, and
 not the preparation, since the simulated engine's estimate is constant.
 
-**Cost.** Such a write is acknowledged after the large one is applied, and no longer with its registration.
+**Cost.** Such a write is acknowledged after the earlier one is applied, and no longer with its registration.

@@ -52,7 +52,6 @@ fn cost_of_a_write_behind_a_feed_is_estimated_after_that_feed() {
 }
 
 #[test]
-#[should_panic(expected = "the update has kept its first estimate")]
 fn cost_of_a_write_behind_a_medium_feed_is_estimated_after_that_feed() {
     run_scenario(|simulation, leader, _| {
         let deletion = simulation.hold_deletion(leader);
@@ -69,6 +68,17 @@ fn cost_of_a_write_behind_a_medium_feed_is_estimated_after_that_feed() {
             simulation.now - registered_at > LEASE_DURATION - WRITE_DURATION,
             "the update has kept its first estimate"
         );
+    });
+}
+
+#[test]
+fn unqueued_write_does_not_wait_for_the_application_of_a_medium_feed() {
+    run_scenario(|simulation, leader, _| {
+        simulation.get_process(leader).engine.set_batches_stalled(true);
+        assert_eq!(simulation.run_request(leader, create_request(), MEDIUM_BYTES), Ok(1));
+        let started_at = simulation.now;
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(2));
+        assert!(simulation.now - started_at < WRITE_DURATION);
     });
 }
 

@@ -9,12 +9,14 @@ use tokio::time::Instant;
 
 use super::Session;
 use crate::apply::TaskCost;
-use crate::write::entry::{Entry, Stage, Work};
+use crate::write::entry::{Entry, Listing, Stage, Work};
 
 /// A proposed write that can raise the cost of others, and is not in the published version.
 struct PendingChange {
     id: RequestId,
     index_uids: Vec<String>,
+    /// Whether a write that is not in the logged queue waits for it too.
+    delays_unlisted: bool,
     /// Its uid, and the deadline for its application, once it is registered.
     registration: Option<(TaskUid, Instant)>,
 }
@@ -28,19 +30,24 @@ impl PendingChanges {
     pub fn record_proposal(&mut self, works: &mut [&mut Work], offset: usize) {
         let submission = works[offset].submission.clone().expect("it is being proposed");
         let (id, index_uids) = (submission.request_id, &submission.index_uids);
-        match (submission.record.operation.task_type(), works[offset].cost) {
-            (TaskType::IndexSwap | TaskType::IndexUpdate, _) | (_, TaskCost::Large) => {}
+        // Only a queued write can fall behind so many medium feeds that they add up to a large one.
+        let delays_unlisted = match (submission.record.operation.task_type(), works[offset].cost) {
+            (TaskType::IndexSwap | TaskType::IndexUpdate, _) | (_, TaskCost::Large) => true,
+            (TaskType::DocumentAdditionOrUpdate, TaskCost::Medium) => false,
             _ => return,
-        }
+        };
         for (other_offset, work) in works.iter_mut().enumerate() {
             // Later writes never extend a wait, so they cannot starve this one.
-            let must_wait = other_offset > offset || work.awaited_change.is_none();
+            let must_wait = match delays_unlisted {
+                true => other_offset > offset || work.awaited_change.is_none(),
+                false => other_offset > offset && work.listing != Listing::Unlisted,
+            };
             if must_wait && work.has_estimate_for(index_uids) {
                 work.awaited_change = Some(id);
             }
         }
         let index_uids = index_uids.clone();
-        self.0.push(PendingChange { id, index_uids, registration: None });
+        self.0.push(PendingChange { id, index_uids, delays_unlisted, registration: None });
     }
 
     /// Takes the `reply` to the `RegisterTask` of write `id`.
@@ -55,7 +62,7 @@ impl PendingChanges {
 
     /// Returns the last change that invalidates the estimate of a write that has just arrived.
     pub fn find_awaited_change(&self, work: &Work) -> Option<RequestId> {
-        let mut changes = self.0.iter();
+        let mut changes = self.0.iter().filter(|change| change.delays_unlisted);
         changes.rfind(|change| work.has_estimate_for(&change.index_uids)).map(|change| change.id)
     }
 }
