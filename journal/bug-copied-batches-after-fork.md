@@ -15,7 +15,8 @@ results to the next leader by batch uid, and a fork reuses the uids. Two such re
   the leader derives from it how far a lease holder must be.
 - A lease reply has the leader's task and batch counts. A replica that was past them before its request restores.
 - Without a leader, a voter takes no checkpoint from a read replica. Both remaining voters could otherwise replace
-  the only checkpoints that continue their log, and then no task ever finished.
+  the only checkpoints that continue their log, and then no task ever finished. A
+  [fallback checkpoint](bug-voter-ignores-read-replica-checkpoint.md) has since replaced this rule and its cost.
 
 **Test.** The five callers of `trust_old_image` in `faults/forked_history.rs`, two of them without a read replica.
 

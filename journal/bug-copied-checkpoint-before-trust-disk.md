@@ -1,4 +1,4 @@
-# A voter replaces the only checkpoint that continues its log (open)
+# A voter replaces the only checkpoint that continues its log
 
 **Found by** an independent model tester of the fixes to the operator's tools.
 
@@ -10,11 +10,15 @@ outside the fault model, and 0.2.0 hangs too.
 **Cause.** The snapshot replaces B's own checkpoint. The new leader lacks its batches, so B needs
 `Restore::FromSnapshot`, and no member has a checkpoint between the floor and the end of the log.
 
-**Options, assessed from the code and not built.**
+**Fix.** Before a replica installs a checkpoint that is ahead of its log, it records its own in
+`indexes/fallback-checkpoint`, which keeps those files. If the log or the leader then rejects the copy, the replica
+installs the fallback before it asks any peer. It deletes the fallback once the log confirms the published version, or
+can no longer continue the fallback. Without a leader, a voter does not delete its index to make room for a copy.
 
-- Copy no snapshot before the disk is trusted. After an ordinary reboot without a leader, a lagging voter would then
-  stay behind, which extends [the related bug](bug-voter-ignores-read-replica-checkpoint.md) to every source.
-- Keep the last verified checkpoint on disk until the log confirms the copied one, and return to it otherwise. This
-  should fix both bugs, but changes snapshot installation, file deletion and startup.
+**Rejected.** Copying no snapshot before the disk is trusted. After an ordinary reboot without a leader, a lagging voter
+would stay behind, which extends [the related bug](bug-voter-ignores-read-replica-checkpoint.md) to every source.
 
-**Test, expected to fail.** `trusted_voter_recovers_after_it_has_copied_a_lost_checkpoint`.
+**Tests.** `trusted_voter_recovers_after_it_has_copied_a_lost_checkpoint`, `fallback_checkpoint_survives_a_restart`.
+
+**Cost.** The old files, which the transfer needs space for anyway, stay until one checkpoint interval after the log has
+caught up. Without a leader, a voter that lacks space for both copies forwards its searches and does not catch up.

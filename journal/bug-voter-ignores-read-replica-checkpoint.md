@@ -1,4 +1,4 @@
-# Without a leader, a voter copies no snapshot from a read replica (open)
+# Without a leader, a voter copies no snapshot from a read replica
 
 **Found by** an independent model tester of the fixes to the operator's tools.
 
@@ -8,11 +8,10 @@ task 0. Release 0.2.0 copies the snapshot within 2 s.
 
 **Cause.** `transfer_without_leader` excludes read replicas, since [an earlier fix](bug-copied-batches-after-fork.md).
 
-**Options, assessed from the code and not built.**
+**Fix.** The exclusion is removed. The voter [keeps its own checkpoint](bug-copied-checkpoint-before-trust-disk.md) beside
+the copy, so a checkpoint that continues the log still exists after `trust-disk`.
 
-- Remove the exclusion. After `trust-disk`, no voter might have a checkpoint that continues the log, and no task would
-  finish again. That is worse than an old answer that says `stale: true`.
-- Exclude read replicas only on a voter whose disk is not trusted. A trusted voter may hold the only such checkpoint too.
-- Keep the voter's own checkpoint beside the copy, as for [the related bug](bug-copied-checkpoint-before-trust-disk.md).
+**Tests.** `voter_below_the_retention_floor_copies_from_a_read_replica_without_a_leader`. In
+`voters_keep_their_checkpoints_while_only_a_read_replica_is_ahead`, both voters now copy the lost checkpoint.
 
-**Test, expected to fail.** `voter_below_the_retention_floor_copies_from_a_read_replica_without_a_leader`.
+**Cost.** That of the fallback checkpoint.

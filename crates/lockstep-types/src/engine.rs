@@ -85,8 +85,8 @@ pub enum EngineError {
 /// The index state of one replica. Methods block and may be called from several threads, except
 /// that `apply_batch`, `install_checkpoint` and `withdraw_state` never overlap each other.
 ///
-/// A file stays on disk while a published version, the committed checkpoint, the transfer target
-/// or a live `Arc<Checkpoint>` returned by this trait refers to it.
+/// A file stays on disk while a published version, the committed or the fallback checkpoint, the
+/// transfer target or a live `Arc<Checkpoint>` returned by this trait refers to it.
 pub trait IndexEngine: Send + Sync + 'static {
     /// Verifies and publishes the committed checkpoint, or the empty state if none was committed.
     /// Discards later batches. After an error no version is published, and every file remains, for
@@ -140,6 +140,16 @@ pub trait IndexEngine: Send + Sync + 'static {
 
     fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>>;
 
+    /// Durably replaces or drops the fallback: a committed checkpoint whose files outlive later
+    /// commits and restarts, so that `install_checkpoint` can return to it.
+    fn set_fallback_checkpoint(
+        &self,
+        checkpoint: Option<Arc<Checkpoint>>,
+    ) -> Result<(), EngineError>;
+
+    /// `load_committed_state` reads that of an earlier process.
+    fn get_fallback_checkpoint(&self) -> Option<Arc<Checkpoint>>;
+
     /// Reads part of a complete local file. Fails with `io::ErrorKind::NotFound` if it is absent.
     fn read_file_range(
         &self,
@@ -169,7 +179,7 @@ pub trait IndexEngine: Send + Sync + 'static {
     fn install_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), EngineError>;
 
     /// Durably drops the committed checkpoint and unpublishes the current version. Deletes every
-    /// file that the transfer target does not name.
+    /// file that neither the transfer target nor the fallback checkpoint names.
     fn withdraw_state(&self) -> Result<(), EngineError>;
 
     /// Compares every file of the published version and the committed checkpoint with its checksum.

@@ -29,6 +29,7 @@ pub const INVALID_INDEX: &str = "invalid";
 pub const PAYLOAD_MARKER: &str = "<document>";
 const RECORDS_PER_FILE: usize = 16;
 const MANIFEST_PATH: &str = "/data/indexes/manifest";
+const FALLBACK_PATH: &str = "/data/indexes/fallback";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -97,6 +98,7 @@ struct EngineState {
     staged_versions: VecDeque<Arc<Version>>,
     max_published_task_count: u64,
     committed: Option<Arc<Checkpoint>>,
+    fallback: Option<Arc<Checkpoint>>,
     live_checkpoints: Vec<Weak<Checkpoint>>,
     transfer_target: Vec<IndexFile>,
     has_installed_snapshot: bool,
@@ -248,11 +250,13 @@ impl ModelEngine {
         let mut state = self.state.lock();
         state.live_checkpoints.retain(|checkpoint| checkpoint.strong_count() > 0);
         let live = state.live_checkpoints.iter().filter_map(Weak::upgrade);
+        let live = live.chain(state.fallback.clone());
         let files = live.flat_map(|live| live.files.clone()).chain(state.transfer_target.clone());
         let referenced: BTreeSet<_> = files.map(get_file_path).collect();
         for name in self.disk.list_directory(Path::new(INDEX_DIRECTORY))? {
             let path = Path::new(INDEX_DIRECTORY).join(name);
-            if path != Path::new(MANIFEST_PATH) && !referenced.contains(&path.with_extension("")) {
+            let is_manifest = [MANIFEST_PATH, FALLBACK_PATH].map(Path::new).contains(&&*path);
+            if !is_manifest && !referenced.contains(&path.with_extension("")) {
                 self.disk.remove_file(&path)?;
             }
         }
@@ -267,6 +271,8 @@ impl IndexEngine for ModelEngine {
         if self.has_index_fault(IndexFault::NewerFormat) {
             return Err(EngineError::Unsupported("the checkpoint has a newer format".into()));
         }
+        let fallback = self.disk.read_file(Path::new(FALLBACK_PATH)).unwrap_or_default();
+        self.state.lock().fallback = decode_manifest(&fallback).ok().map(Arc::new);
         let manifest = match self.disk.read_file(Path::new(MANIFEST_PATH)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.reset_version(Version::default());
@@ -382,15 +388,31 @@ impl IndexEngine for ModelEngine {
     }
 
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
-        let body = encode_value(checkpoint);
-        let manifest = [&compute_hash(&body).0[..], &body].concat();
-        self.disk.write_file_atomically(Path::new(MANIFEST_PATH), &manifest)?;
+        self.disk.write_file_atomically(Path::new(MANIFEST_PATH), &encode_manifest(checkpoint))?;
         self.state.lock().committed = Some(checkpoint.clone());
         self.delete_unreferenced_files()
     }
 
     fn get_committed_checkpoint(&self) -> Option<Arc<Checkpoint>> {
         self.state.lock().committed.clone()
+    }
+
+    fn set_fallback_checkpoint(
+        &self,
+        checkpoint: Option<Arc<Checkpoint>>,
+    ) -> Result<(), EngineError> {
+        let path = Path::new(FALLBACK_PATH);
+        match checkpoint.as_deref().map(encode_manifest) {
+            Some(manifest) => self.disk.write_file_atomically(path, &manifest)?,
+            None => self.disk.remove_file_if_present(path)?,
+        }
+        self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
+        self.state.lock().fallback = checkpoint;
+        self.delete_unreferenced_files()
+    }
+
+    fn get_fallback_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.state.lock().fallback.clone()
     }
 
     fn read_file_range(
@@ -506,6 +528,11 @@ pub fn find_durable_checkpoint(image: &DiskImage) -> Option<AppliedPosition> {
 
 pub fn compute_hash(content: &[u8]) -> Digest {
     Digest(blake3::hash(content).into())
+}
+
+fn encode_manifest(checkpoint: &Checkpoint) -> Vec<u8> {
+    let body = encode_value(checkpoint);
+    [&compute_hash(&body).0[..], &body].concat()
 }
 
 fn decode_manifest(manifest: &[u8]) -> Result<Checkpoint, EngineError> {

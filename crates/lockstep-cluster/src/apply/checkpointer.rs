@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::replica::{
     DigestCheck, ReplicaContext, ReplicaState, Restore, count_batches, verify_position,
 };
+use crate::snapshot::delete_obsolete_fallback;
 
 pub(crate) struct Checkpointer {
     context: Arc<ReplicaContext>,
@@ -30,7 +31,8 @@ impl Checkpointer {
     pub async fn run(self: Arc<Self>) {
         loop {
             tokio::time::sleep(self.context.config.checkpoint_interval).await;
-            let result = self.take_checkpoint().await;
+            let deletion = delete_obsolete_fallback(&self.context, &self.state).await;
+            let result = self.take_checkpoint().await.and(deletion);
             if let Err(error @ EngineError::Corrupt(_)) = &result {
                 self.state.record_corruption(error);
                 let checkpoint = self.state.get_progress().checkpoint;

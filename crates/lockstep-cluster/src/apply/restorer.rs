@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use lockstep_runtime::Priority;
 use lockstep_types::EngineError;
 
-use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, Restore};
-use crate::snapshot::{SnapshotClient, TransferError};
+use crate::replica::{ApplierPhase, DigestCheck, ReplicaContext, ReplicaState, Restore};
+use crate::snapshot::{SnapshotClient, TransferError, delete_fallback, verify_checkpoint};
 
 /// Each time this many loads have failed without a checksum error, which takes about half a minute,
 /// a peer's files are tried too.
@@ -72,6 +72,19 @@ impl Restorer {
         result.inspect_err(|error| tracing::warn!(%error, "cannot repair the index files")).is_ok()
     }
 
+    /// Returns whether the fallback checkpoint continues the log, and is installed. It is used once,
+    /// because it may lead to a wrong state too.
+    async fn install_fallback(&self) -> Result<bool, EngineError> {
+        let fallback = (self.context.engine.get_fallback_checkpoint())
+            .filter(|fallback| verify_checkpoint(&self.context, fallback) == DigestCheck::Matches);
+        let Some(fallback) = fallback else { return Ok(false) };
+        if let Err(error) = self.snapshots.repair_checkpoint(&fallback).await {
+            tracing::warn!(%error, "cannot install the fallback checkpoint");
+            return Ok(false);
+        }
+        delete_fallback(&self.context).await.map(|()| true)
+    }
+
     async fn load_checkpoint(&self) -> Result<(), EngineError> {
         if self.state.get_phase() != ApplierPhase::Retrying {
             self.state.set_phase(ApplierPhase::Loading);
@@ -85,6 +98,10 @@ impl Restorer {
     }
 
     async fn replace_state(&self, restore: Restore) -> Result<(), TransferError> {
+        // The source of a rejected copy may still offer it.
+        if restore == Restore::FromSnapshot && self.install_fallback().await? {
+            return Ok(());
+        }
         let no_source = match self.snapshots.transfer_snapshot().await {
             Err(error @ TransferError::NoSource(_)) => error,
             result => return result,
@@ -96,6 +113,9 @@ impl Restorer {
             match self.load_checkpoint().await {
                 Err(EngineError::Corrupt(_)) => {}
                 result => return Ok(result?),
+            }
+            if self.install_fallback().await? {
+                return Ok(());
             }
         }
         // After a restart, an entry that released payloads can be in the log but not applied again.

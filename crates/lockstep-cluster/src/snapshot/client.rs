@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::catch_up::{Backlog, CatchUpTracker};
 use super::chunks::{CALL_TIMEOUT, CONCURRENT_CHUNKS, ChunkReader};
+use super::fallback::{delete_fallback, store_fallback};
 use super::server::{CloseSnapshot, HOLD_TIMEOUT, OpenSnapshot, ReadChunk, SnapshotOffer};
 use crate::consensus::Member;
 use crate::replica::{
@@ -36,6 +37,17 @@ pub(crate) enum TransferError {
     NoSource(u64),
     #[error("the snapshot transfer lost its source: {0}")]
     Interrupted(String),
+    #[error(
+        "a snapshot of {0} bytes does not fit beside the index, which a voter keeps while there is no leader"
+    )]
+    InsufficientSpace(u64),
+}
+
+/// What happens to the local state if a download fits only without it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SpacePolicy {
+    WithdrawState,
+    KeepState,
 }
 
 struct Source {
@@ -109,30 +121,27 @@ impl SnapshotClient {
     /// Runs one round: installs a checkpoint that is at or above the retention floor and newer than the
     /// last applied batch. After an error, the next call resumes.
     pub async fn transfer_snapshot(&self) -> Result<(), TransferError> {
-        self.transfer_from_members(|_| true).await
+        self.transfer_from_members(SpacePolicy::WithdrawState).await
     }
 
-    /// Like `transfer_snapshot`, but a voter ignores read replicas. If the next leader lacks their
-    /// batches, only the voters' own checkpoints can continue its log.
+    /// Like `transfer_snapshot`, but a voter never deletes its checkpoint to make room. If the next
+    /// leader lacks the copied batches, only the voters' own checkpoints can continue its log.
     pub async fn transfer_without_leader(&self) -> Result<(), TransferError> {
         let view = self.context.consensus.get_view();
-        let is_voter = |member: &Member| {
-            view.find_member_ids(&member.name).into_iter().any(|id| view.is_voter(id))
+        let policy = match view.is_voter(view.node_id) {
+            true => SpacePolicy::KeepState,
+            false => SpacePolicy::WithdrawState,
         };
-        self.transfer_from_members(|member| !view.is_voter(view.node_id) || is_voter(member)).await
+        self.transfer_from_members(policy).await
     }
 
-    async fn transfer_from_members(
-        &self,
-        is_eligible: impl Fn(&Member) -> bool,
-    ) -> Result<(), TransferError> {
+    async fn transfer_from_members(&self, policy: SpacePolicy) -> Result<(), TransferError> {
         let retention_floor = self.context.consensus.read_state(get_retention_floor);
         let applied_batch_count = count_batches(self.state.get_progress().staged_position);
         let min_batch_count = retention_floor.max(applied_batch_count + 1);
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
-        let mut offers = self.open_sources(&open_request).await;
-        offers.retain(|(source, _)| is_eligible(&source.member));
+        let offers = self.open_sources(&open_request).await;
         let target = self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
         let sources: Vec<Source> = offers.into_iter().map(|(source, _)| source).collect();
 
@@ -144,7 +153,7 @@ impl SnapshotClient {
         };
         let result = tokio::select! {
             biased;
-            result = self.download_and_install(&target, &sources) => result,
+            result = self.download_and_install(&target, &sources, policy) => result,
             result = renew_holds => result,
         };
         *self.transfer.lock() = None;
@@ -169,7 +178,8 @@ impl SnapshotClient {
             files: checkpoint.files.iter().copied().collect(),
             has_failed: false.into(),
         }));
-        let result = self.download_and_install(checkpoint, &sources).await;
+        let result =
+            self.download_and_install(checkpoint, &sources, SpacePolicy::WithdrawState).await;
         *self.transfer.lock() = None;
         result
     }
@@ -230,6 +240,7 @@ impl SnapshotClient {
         &self,
         target: &Arc<Checkpoint>,
         sources: &[Source],
+        policy: SpacePolicy,
     ) -> Result<(), TransferError> {
         let checkpoint = target.clone();
         let mut missing_files = self
@@ -253,7 +264,7 @@ impl SnapshotClient {
         let completed_bytes = total_bytes - missing_bytes;
         *self.transfer.lock() =
             Some(TransferProgress { total_bytes, completed_bytes, ..Default::default() });
-        self.free_space_for_download(target, missing_bytes).await?;
+        self.free_space_for_download(target, missing_bytes, policy).await?;
 
         let round = &Round {
             sources,
@@ -270,6 +281,7 @@ impl SnapshotClient {
             .await?;
 
         let _guard = self.state.lock_checkpoint().await;
+        store_fallback(&self.context, &self.state, target).await?;
         self.state.prepare_installation();
         let checkpoint = target.clone();
         self.context
@@ -293,20 +305,27 @@ impl SnapshotClient {
         &self,
         target: &Checkpoint,
         missing_bytes: u64,
-    ) -> Result<(), EngineError> {
+        policy: SpacePolicy,
+    ) -> Result<(), TransferError> {
         let Some(space) = self.context.measure_disk_space().await else { return Ok(()) };
         let free_bytes = space.available_bytes;
         let target_files: BTreeSet<_> = target.files.iter().collect();
         let obsolete_bytes = self.context.engine.get_committed_checkpoint().map(|checkpoint| {
-            sum_file_bytes(checkpoint.files.iter().filter(|file| !target_files.contains(file)))
+            let fallback = self.context.engine.get_fallback_checkpoint();
+            let files = fallback.iter().chain([&checkpoint]).flat_map(|local| &local.files);
+            sum_file_bytes(BTreeSet::from_iter(files).difference(&target_files).copied())
         });
         // Payloads keep arriving during the download.
         let is_short = free_bytes < missing_bytes + missing_bytes / 4;
+        if is_short && policy == SpacePolicy::KeepState {
+            return Err(TransferError::InsufficientSpace(missing_bytes));
+        }
         if is_short
             && obsolete_bytes != Some(0)
             && obsolete_bytes.is_none_or(|bytes| free_bytes + bytes >= missing_bytes)
         {
             tracing::warn!(free_bytes, missing_bytes, "deleting the old index files to make room");
+            delete_fallback(&self.context).await?;
             self.state.withdraw_state().await?;
         }
         Ok(())

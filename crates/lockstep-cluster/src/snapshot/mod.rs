@@ -3,8 +3,10 @@
 mod catch_up;
 mod chunks;
 mod client;
+mod fallback;
 mod server;
 
 pub(crate) use catch_up::Backlog;
 pub(crate) use client::{SnapshotClient, TransferError};
+pub(crate) use fallback::{delete_fallback, delete_obsolete_fallback, verify_checkpoint};
 pub(crate) use server::SnapshotServer;

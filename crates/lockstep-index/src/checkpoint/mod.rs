@@ -5,7 +5,6 @@ mod scrub;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use lockstep_types::{AppliedPosition, Checkpoint, IndexFile};
@@ -24,6 +23,8 @@ use crate::{MergePolicy, Version, migration};
 
 /// Holds the BLAKE3 hash of the rest of the file, the format version, and the committed checkpoint.
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+/// Holds the fallback checkpoint, in the same format.
+const FALLBACK_FILE_NAME: &str = "fallback-checkpoint";
 
 /// Whether the files that nothing refers to may be deleted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -41,6 +42,7 @@ enum Deletion {
 #[derive(Default)]
 struct Retention {
     committed: Option<Arc<Checkpoint>>,
+    fallback: Option<Arc<Checkpoint>>,
     /// Every checkpoint that was returned to a caller.
     issued: Vec<Weak<Checkpoint>>,
     /// Checkpoints that a restart may load: one that failed to load, and those whose commit failed.
@@ -50,6 +52,11 @@ struct Retention {
 }
 
 impl Retention {
+    fn set_fallback(&mut self, checkpoint: Option<Arc<Checkpoint>>) {
+        self.issued.extend(checkpoint.as_ref().map(Arc::downgrade));
+        self.fallback = checkpoint;
+    }
+
     fn set_committed(&mut self, checkpoint: Option<Arc<Checkpoint>>) {
         self.issued.extend(checkpoint.as_ref().map(Arc::downgrade));
         self.committed = checkpoint;
@@ -74,12 +81,28 @@ impl Checkpointer {
         Self { files, downloads, publisher, commit_lock, retention }
     }
 
-    fn get_checkpoint_path(&self) -> PathBuf {
-        self.files.directory().join(CHECKPOINT_FILE_NAME)
-    }
-
     pub fn get_committed(&self) -> Option<Arc<Checkpoint>> {
         self.retention.lock().committed.clone()
+    }
+
+    pub fn get_fallback(&self) -> Option<Arc<Checkpoint>> {
+        self.retention.lock().fallback.clone()
+    }
+
+    pub fn set_fallback(&self, checkpoint: Option<Arc<Checkpoint>>) -> io::Result<()> {
+        let _guard = self.commit_lock.lock();
+        self.write_checkpoint_file(FALLBACK_FILE_NAME, checkpoint.as_deref())?;
+        self.retention.lock().set_fallback(checkpoint);
+        self.delete_unused_files();
+        Ok(())
+    }
+
+    /// A damaged fallback must not prevent the start.
+    fn load_fallback(&self) {
+        match self.read_checkpoint_file(FALLBACK_FILE_NAME) {
+            Ok(fallback) => self.retention.lock().set_fallback(fallback.map(Arc::new)),
+            Err(error) => tracing::warn!(%error, "cannot read the fallback checkpoint"),
+        }
     }
 
     pub fn delete_unused_files(&self) {
@@ -151,20 +174,12 @@ impl Checkpointer {
     /// Durably replaces or drops the committed checkpoint.
     pub fn commit_checkpoint(&self, checkpoint: Option<Arc<Checkpoint>>) -> io::Result<()> {
         let _guard = self.commit_lock.lock();
-        let (disk, path) = (self.files.disk(), self.get_checkpoint_path());
         if let Some(checkpoint) = &checkpoint {
-            let content = encode_versioned(checkpoint);
             // The directory entries of the files must be durable before the checkpoint that names them.
-            disk.sync_directory(self.files.directory())?;
+            self.files.disk().sync_directory(self.files.directory())?;
             self.retention.lock().unconfirmed.push(checkpoint.clone());
-            disk.write_file_atomically(
-                &path,
-                &[blake3::hash(&content).as_bytes(), &content[..]].concat(),
-            )?;
-        } else {
-            disk.remove_file_if_present(&path)?;
-            disk.sync_directory(self.files.directory())?;
         }
+        self.write_checkpoint_file(CHECKPOINT_FILE_NAME, checkpoint.as_deref())?;
 
         let mut retention = self.retention.lock();
         let batch_uid = checkpoint.as_ref().map(|checkpoint| checkpoint.position.batch_uid);
@@ -177,8 +192,22 @@ impl Checkpointer {
         reached_target.map_or(Ok(()), |_| self.downloads.delete_downloads_except(&[]))
     }
 
-    fn read_committed_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
-        let bytes = match self.files.disk().read_file(&self.get_checkpoint_path()) {
+    /// Durably replaces or removes the file `name`.
+    fn write_checkpoint_file(&self, name: &str, checkpoint: Option<&Checkpoint>) -> io::Result<()> {
+        let (disk, path) = (self.files.disk(), self.files.directory().join(name));
+        let Some(checkpoint) = checkpoint else {
+            disk.remove_file_if_present(&path)?;
+            return disk.sync_directory(self.files.directory());
+        };
+        let content = encode_versioned(checkpoint);
+        disk.write_file_atomically(
+            &path,
+            &[blake3::hash(&content).as_bytes(), &content[..]].concat(),
+        )
+    }
+
+    fn read_checkpoint_file(&self, name: &str) -> io::Result<Option<Checkpoint>> {
+        let bytes = match self.files.disk().read_file(&self.files.directory().join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
@@ -196,7 +225,7 @@ impl Checkpointer {
     pub fn repair_checkpoint_file(&self) -> io::Result<()> {
         let _guard = self.commit_lock.lock();
         let Some(committed) = self.get_committed() else { return Ok(()) };
-        match self.read_committed_checkpoint() {
+        match self.read_checkpoint_file(CHECKPOINT_FILE_NAME) {
             Ok(Some(_)) => Ok(()),
             result => {
                 tracing::error!(error = ?result.err(), "the checkpoint file is damaged; writing it again");
@@ -211,15 +240,18 @@ impl Checkpointer {
     ) -> io::Result<Option<AppliedPosition>> {
         let _guard = self.commit_lock.lock();
         self.retention.lock().deletion = Deletion::Forbidden;
+        self.load_fallback();
         let mut stored = None;
-        let result = self.read_committed_checkpoint().and_then(|checkpoint| {
+        let result = self.read_checkpoint_file(CHECKPOINT_FILE_NAME).and_then(|checkpoint| {
             stored = checkpoint.map(Arc::new);
             let Some(checkpoint) = stored.clone() else { return Ok(Version::default()) };
             let mut retention = self.retention.lock();
             retention.unconfirmed = vec![checkpoint.clone()];
             retention.deletion = Deletion::AwaitingTransferTarget;
             drop(retention);
-            self.files.set_synced_files(&checkpoint.files);
+            let fallback_files = self.get_fallback().map(|fallback| fallback.files.clone());
+            let synced_files = [checkpoint.files.clone(), fallback_files.unwrap_or_default()];
+            self.files.set_synced_files(&synced_files.concat());
             if migration::needs_migration(&checkpoint) {
                 return self.migrate_checkpoint(&checkpoint, policy);
             }

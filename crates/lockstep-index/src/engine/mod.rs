@@ -335,6 +335,17 @@ impl IndexEngine for Engine {
         self.components.checkpointer.get_committed()
     }
 
+    fn set_fallback_checkpoint(
+        &self,
+        checkpoint: Option<Arc<Checkpoint>>,
+    ) -> Result<(), EngineError> {
+        catch_failures(|| self.components.checkpointer.set_fallback(checkpoint))
+    }
+
+    fn get_fallback_checkpoint(&self) -> Option<Arc<Checkpoint>> {
+        self.components.checkpointer.get_fallback()
+    }
+
     fn read_file_range(
         &self,
         file: IndexFile,

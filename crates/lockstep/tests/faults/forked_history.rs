@@ -199,13 +199,9 @@ async fn trust_old_image(source: Source, content: Content, new_task_count: u64) 
     clear_runtime_directory(&mut cluster, restored);
     let voters = [restored, if source == Source::Voter { lost } else { lagging }];
     voters.into_iter().try_for_each(|node| cluster.start_node(node))?;
-    let is_copied = source == Source::Voter || !is_truncated;
     for node in voters {
-        let min_uid = if is_copied { lost_uid } else { common_uid };
-        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= min_uid).await?;
-    }
-    if !is_copied {
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
+            .await?;
     }
     if source == Source::Voter {
         cluster.kill_node(lost);
@@ -304,8 +300,8 @@ async fn voters_store_no_confirmation_of_a_lost_task() -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the trusted voter becomes fresh.
-async fn trust_image_without_another_checkpoint() -> Result<bool> {
+/// With `is_restarted`, the trusted voter restarts after it has copied the checkpoint.
+async fn trust_image_without_another_checkpoint(is_restarted: bool) -> Result<()> {
     let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);
     let mut cluster = Cluster::start(options).await?;
     let (lost, restored, lagging) = (0, 1, 2);
@@ -332,30 +328,51 @@ async fn trust_image_without_another_checkpoint() -> Result<bool> {
     wait_for_status_number(&cluster, restored, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
         .await?;
     cluster.kill_node(lost);
+    if is_restarted {
+        cluster.kill_node(restored);
+        cluster.start_node(restored)?;
+        wait_for_status_number(&cluster, restored, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
+            .await?;
+        // The engine deletes unused files after about a second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
     cluster.start_node(lagging)?;
     wait_for_status_field(&cluster, lagging, "/quorum").await?;
     let url = cluster.get_client(restored).url;
     cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
-    let result = timeout(Duration::from_secs(15), cluster.wait_until_fresh(&[restored])).await;
-    Ok(result.ok().transpose()?.is_some())
+    timeout(Duration::from_secs(15), cluster.wait_until_fresh(&[restored]))
+        .await
+        .context("the trusted voter does not become fresh")??;
+    add_parts(&cluster, restored, 20..21).await?;
+    cluster.wait_until_fresh(&[lagging]).await?;
+    for node in [restored, lagging] {
+        for (id, expected) in [(0, 200), (10, 404), (20, 200), (4999, 200)] {
+            let response = cluster.get_client(node).get(&format!("{DOCUMENTS_PATH}/{id}")).await?;
+            assert_eq!(response.status, expected, "document {id} on node {node}");
+        }
+    }
+    Ok(())
 }
 
-/// See journal/bug-copied-checkpoint-before-trust-disk.md.
 #[tokio::test]
-#[should_panic(expected = "the trusted voter does not become fresh")]
-async fn trusted_voter_recovers_after_it_has_copied_a_lost_checkpoint() {
-    let is_fresh = trust_image_without_another_checkpoint().await.unwrap();
-    assert!(is_fresh, "the trusted voter does not become fresh");
+async fn trusted_voter_recovers_after_it_has_copied_a_lost_checkpoint() -> Result<()> {
+    trust_image_without_another_checkpoint(false).await
 }
 
-/// Returns whether the only running voter applies the last task of the read replica.
-async fn restart_voter_below_floor_of_read_replica() -> Result<bool> {
+#[tokio::test]
+async fn fallback_checkpoint_survives_a_restart() -> Result<()> {
+    trust_image_without_another_checkpoint(true).await
+}
+
+#[tokio::test]
+async fn voter_below_the_retention_floor_copies_from_a_read_replica_without_a_leader() -> Result<()>
+{
     let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);
     let mut cluster = Cluster::start(options).await?;
     let (lagging, replica) = (2, cluster.join_node(0, &["--non-voting"])?);
     cluster.wait_until_fresh(&[replica]).await?;
-    add_parts(&cluster, 0, 0..1).await?;
-    cluster.verify_convergence().await?;
+    let first_uid = add_parts(&cluster, 0, 0..1).await?;
+    wait_for_status_number(&cluster, lagging, RETENTION_FLOOR, |uid| uid > first_uid).await?;
     cluster.kill_node(lagging);
     let last_uid = add_parts(&cluster, replica, 1..5).await?;
     wait_for_status_number(&cluster, replica, RETENTION_FLOOR, |uid| uid > last_uid).await?;
@@ -364,13 +381,16 @@ async fn restart_voter_below_floor_of_read_replica() -> Result<bool> {
     cluster.start_node(lagging)?;
     let catch_up =
         wait_for_status_number(&cluster, lagging, "/lastAppliedTaskUid", |uid| uid >= last_uid);
-    Ok(timeout(Duration::from_secs(15), catch_up).await.ok().transpose()?.is_some())
-}
+    timeout(Duration::from_secs(15), catch_up)
+        .await
+        .context("the voter copies nothing from the read replica")??;
 
-/// See journal/bug-voter-ignores-read-replica-checkpoint.md.
-#[tokio::test]
-#[should_panic(expected = "the voter copies nothing from the read replica")]
-async fn voter_below_the_retention_floor_copies_from_a_read_replica_without_a_leader() {
-    let has_copied = restart_voter_below_floor_of_read_replica().await.unwrap();
-    assert!(has_copied, "the voter copies nothing from the read replica");
+    let fallback_path = cluster.get_data_directory(lagging).join("indexes/fallback-checkpoint");
+    assert!(fallback_path.exists());
+    cluster.verify_convergence().await?;
+    wait_until("the fallback checkpoint is deleted", async || {
+        ensure!(!fallback_path.exists());
+        Ok(())
+    })
+    .await
 }
