@@ -17,5 +17,11 @@ directory's last task with its timestamp. That clears the record, so returning t
 
 **Cost.** One optional field, and a download of the task state for each gap and each start without a digest.
 
-**Limit, from reading the code.** If no run sees the fork before the task is both released and deleted from the task
-history, nothing remains to compare.
+**Second fix.** If no run saw the fork before the task was both released and deleted from the task history, nothing
+remained to compare. From cluster version 3, the task state keeps the uid and the timestamp of the first task of each of
+the last 256 terms with a task. A fork begins with a new term, whose first task reuses a uid with a later timestamp than
+the directory's last task. Within one history the two increase together. Test:
+`follower_detects_a_fork_whose_tasks_are_deleted`. It costs up to about 4 KiB in the header of the task state.
+
+**Rejected.** Comparing the cluster's `covered_until` with the directory. A backup that ends before it reports its
+progress would look like a fork.

@@ -2,7 +2,8 @@
 //!
 //! A forked history keeps the cluster id and reuses the uids of the tasks and batches that it has
 //! lost. A task is therefore identified by its uid and its timestamp, and a batch by its digest.
-//! The cluster eventually deletes both, so the directory records a detected fork.
+//! The cluster eventually deletes both, so the directory records a detected fork, and its last tasks
+//! are also compared with the first task of each term.
 
 use std::collections::BTreeMap;
 
@@ -72,11 +73,24 @@ impl LastTasks {
         Ok(())
     }
 
+    /// Within one history, task uids and timestamps increase together.
+    fn check_term_starts(&self, state: &TaskState) -> Result<(), BackupError> {
+        for (uid, enqueued_at) in self.tasks.iter().filter_map(|(uid, time)| Some((*uid, (*time)?)))
+        {
+            let mut starts = state.list_term_starts();
+            if starts.any(|(start_uid, time)| start_uid.cmp(&uid) != time.cmp(&enqueued_at)) {
+                return self.reject_fork(format!("the cluster has reused task uid {uid}"));
+            }
+        }
+        Ok(())
+    }
+
     /// Checks the cluster's task state. After a recorded fork, `state` must hold the last task of the
     /// directory, as it does once the original disks are back. That clears the record.
     pub fn check_state(&self, state: &TaskState, is_stale: bool) -> Result<(), BackupError> {
         let next_task_uid = (!is_stale).then(|| state.next_task_uid());
         self.check_tasks(next_task_uid, |uid| find_enqueued_at(state, uid))?;
+        self.check_term_starts(state)?;
         if !self.catalog.has_recorded_fork()? {
             return Ok(());
         }

@@ -63,6 +63,9 @@ pub(crate) struct Header {
     /// `enqueued_at` of the first task, and of the last task below the retention floor. 0 if unknown.
     pub first_enqueued_at: TimestampMicros,
     pub floor_enqueued_at: TimestampMicros,
+    /// The term, the uid and `enqueued_at` of the first task of each recent term.
+    #[serde(skip_serializing_if = "VecDeque::is_empty")]
+    pub term_starts: VecDeque<(u64, TaskUid, TimestampMicros)>,
     pub next_task_uid: TaskUid,
     pub next_unbatched_task_uid: TaskUid,
     pub skipped_task_uids: Vec<Range<TaskUid>>,

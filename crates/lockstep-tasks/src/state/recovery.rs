@@ -62,6 +62,7 @@ impl TaskState {
     pub fn reset_retention(&mut self, checkpoint: Option<BatchUid>) {
         self.header.retention.members.clear();
         self.header.backups = Default::default();
+        self.header.term_starts.clear();
         let request_ids = Vec::from_iter(self.queued_writes().map(|write| write.request_id));
         self.write_queue.close_writes(&request_ids);
         set_voters(self, Vec::new(), None);

@@ -1,7 +1,7 @@
 //! Task registration (I2, I6), including cancelation and task deletion at their log position.
 
 use croaring::{Bitmap64, Portable};
-use lockstep_types::{ApiError, TaskUid};
+use lockstep_types::{ApiError, TaskUid, TimestampMicros};
 use serde_json::json;
 
 use super::api_keys::check_authorizing_key;
@@ -10,6 +10,29 @@ use crate::{
     PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskFilter, TaskOperation, TaskState,
     TaskStatus, TaskSummary,
 };
+
+/// The first cluster version in which every member records `Header::term_starts`.
+const TERM_START_VERSION: u32 = 3;
+const MAX_TERM_START_COUNT: usize = 256;
+
+impl TaskState {
+    /// Returns the uid and `enqueued_at` of the first task of each recent term. They outlive the task
+    /// history, and every fork begins with such a task.
+    pub fn list_term_starts(&self) -> impl Iterator<Item = (TaskUid, TimestampMicros)> {
+        self.header.term_starts.iter().map(|(_, uid, enqueued_at)| (*uid, *enqueued_at))
+    }
+}
+
+fn record_term_start(state: &mut TaskState, uid: TaskUid, enqueued_at: TimestampMicros) {
+    let is_supported = state.cluster_version() >= TERM_START_VERSION;
+    let (term, starts) = (state.header.term, &mut state.header.term_starts);
+    if is_supported && starts.back().is_none_or(|(last_term, ..)| *last_term != term) {
+        if starts.len() == MAX_TERM_START_COUNT {
+            starts.pop_front();
+        }
+        starts.push_back((term, uid, enqueued_at));
+    }
+}
 
 pub(super) fn register_task(
     state: &mut TaskState,
@@ -47,6 +70,7 @@ pub(super) fn register_task(
     if uid == 0 {
         state.header.first_enqueued_at = enqueued_at;
     }
+    record_term_start(state, uid, enqueued_at);
     let task_type = record.operation.task_type();
     let mut deleted_task_uids = None;
     let (operation, details_patch) = match record.operation {

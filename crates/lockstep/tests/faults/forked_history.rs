@@ -76,8 +76,8 @@ async fn assert_fork_error(cluster: &Cluster, arguments: &[&str]) -> Result<()> 
     Ok(())
 }
 
-/// With `is_detected_early`, a run sees the fork, and the task history is then deleted.
-async fn follow_fork_after_pin_expiry(is_detected_early: bool) -> Result<()> {
+/// With `is_detected_early`, a run sees the fork before the new history has a task.
+async fn follow_fork_after_pin_expiry(is_detected_early: bool, deletes_tasks: bool) -> Result<()> {
     let mut cluster = start_cluster(1).await?;
     let (url, path) = (cluster.get_client(0).url, get_backup_path(&cluster));
     let mut follower = spawn_follower(&cluster, &url)?;
@@ -98,7 +98,7 @@ async fn follow_fork_after_pin_expiry(is_detected_early: bool) -> Result<()> {
         assert_fork_error(&cluster, &follow).await?;
     }
     let last_uid = add_parts(&cluster, 0, 20..26).await?;
-    if is_detected_early {
+    if deletes_tasks {
         cluster
             .get_client(0)
             .run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({}))
@@ -113,12 +113,17 @@ async fn follow_fork_after_pin_expiry(is_detected_early: bool) -> Result<()> {
 
 #[tokio::test]
 async fn follower_detects_a_fork_after_its_pin_has_expired() -> Result<()> {
-    follow_fork_after_pin_expiry(false).await
+    follow_fork_after_pin_expiry(false, false).await
 }
 
 #[tokio::test]
 async fn detected_fork_is_refused_after_pin_expiry_and_task_deletion() -> Result<()> {
-    follow_fork_after_pin_expiry(true).await
+    follow_fork_after_pin_expiry(true, true).await
+}
+
+#[tokio::test]
+async fn follower_detects_a_fork_whose_tasks_are_deleted() -> Result<()> {
+    follow_fork_after_pin_expiry(false, true).await
 }
 
 /// Release 0.2.0 adds a generation of the new history to the directory of the lost one.
