@@ -7,5 +7,9 @@
 - **Test:** `recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key`,
   `recreated_uid_authorizes_no_entry_of_the_deleted_key_from_version_3`.
 - **Cost:** a uid and a timestamp in each entry that has an API key.
-- **Limit:** an independent model tester confirmed that the bug remains in cluster version 2, whose entries must
-  have the same result on nodes of 0.2.0.
+- **Second fix:** an independent model tester confirmed that the bug remained in cluster version 2, whose entries must
+  have the same result on nodes of 0.2.0. There the leader now compares the identity before it proposes an entry, and
+  gives a deleted key the empty uid, which both releases reject. Test:
+  `recreated_uid_authorizes_no_queued_write_in_cluster_version_2`. It costs one read lock for each group of entries.
+- **Limit:** a node of 0.2.0 neither sends nor checks the identity, so a write that it receives or proposes still has
+  that release's bug.

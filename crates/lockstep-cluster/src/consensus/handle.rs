@@ -189,9 +189,12 @@ impl Consensus {
     pub(crate) async fn append_commands(
         &self,
         term: u64,
-        commands: Vec<Command>,
+        mut commands: Vec<Command>,
     ) -> Result<Vec<BoxFuture<'static, Result<Applied, ConsensusError>>>, ConsensusError> {
         let raft = self.get_leading_raft(term)?;
+        self.read_state(|state| {
+            commands.iter_mut().for_each(|command| state.invalidate_deleted_key(command))
+        });
         let (mut writes, mut results) = (Vec::new(), Vec::new());
         for command in commands {
             let (responder, response) =

@@ -59,10 +59,21 @@ fn create_simulation(seed: u64, host_count: usize) -> Simulation {
 }
 
 fn run_cluster(host_count: usize, scenario: fn(&mut Simulation, usize, &[usize])) {
+    run_cluster_at_version(host_count, lockstep_types::versions::ENGINE_VERSION, scenario);
+}
+
+fn run_cluster_at_version(
+    host_count: usize,
+    cluster_version: u32,
+    scenario: fn(&mut Simulation, usize, &[usize]),
+) {
     std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
             let mut simulation = create_simulation(seed, host_count);
+            for host in &mut simulation.hosts {
+                host.config.max_cluster_version = cluster_version;
+            }
             simulation.wait_until(|simulation| {
                 let nodes = simulation.hosts.iter().map(|host| host.get_node());
                 nodes

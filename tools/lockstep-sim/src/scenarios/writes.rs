@@ -9,7 +9,9 @@ use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::ErrorCode;
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
+use super::{
+    HOST_COUNT, LEASE_DURATION, WRITE_DURATION, run_cluster, run_cluster_at_version, run_scenario,
+};
 use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 
@@ -373,7 +375,16 @@ fn leader_refuses_the_operator_commands_of_a_deleted_key() {
 
 #[test]
 fn recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key() {
-    run_scenario(|simulation, leader, followers| {
+    recreate_key_of_queued_write(3);
+}
+
+#[test]
+fn recreated_uid_authorizes_no_queued_write_in_cluster_version_2() {
+    recreate_key_of_queued_write(2);
+}
+
+fn recreate_key_of_queued_write(cluster_version: u32) {
+    run_cluster_at_version(HOST_COUNT, cluster_version, |simulation, leader, followers| {
         let key = ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
         let changes = [ApiKeyChange::Delete { uid: "key".into() }, key.clone()];
         let key = simulation
