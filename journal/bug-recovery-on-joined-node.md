@@ -41,3 +41,8 @@ joined, with `--join` removed and only that node in `--peers`. The emptied found
 of the backup names the node, so the command has exactly the inputs of a separate copy under a new name, and a refusal
 would also refuse every test restore. The expected failure is
 `restore_knows_a_member_that_joined_after_a_backup_without_an_archive`.
+
+A second review found no safe default either. The old nodes are stopped in both cases, so asking them shows nothing.
+A required flag would refuse every restore onto new machines that 0.2.0 accepts. A separate copy must not attract the
+old nodes, so it cannot announce itself. `restore` now prints that it has created a separate cluster, and that the old
+nodes need `--join`. That is no fix. Test: `only_a_restore_under_new_names_reports_a_separate_cluster`.

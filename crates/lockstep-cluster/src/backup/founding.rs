@@ -97,7 +97,8 @@ impl RestorePlan {
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
-    pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<(), BackupError> {
+    /// Returns whether `config` describes a separate cluster, which they need not find.
+    pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<bool, BackupError> {
         // With `--until-task`, the newest generation is not needed, and may be damaged.
         let newest = self.catalog.find_newest_generation().ok().flatten();
         let members = match newest.and_then(|newest| self.read_members(&newest).ok()) {

@@ -9,16 +9,19 @@ use super::BackupError;
 use crate::ClusterConfig;
 use crate::consensus::Member;
 
+/// An old member may have moved and changed its flags, and a new node may list the old ones. Only a
+/// `--peers` list without any of their names describes a cluster of other nodes.
+fn lists_only_new_nodes(node: &Member, old_members: &[Member]) -> bool {
+    let is_new = |peers: &BTreeSet<_>| !old_members.iter().any(|it| peers.contains(&it.name));
+    node.founding_peers.as_ref().is_some_and(is_new)
+}
+
 /// Returns the names that form a cluster without `node`, if each starts empty with its old flags.
 fn find_independent_founders<'a>(
     node: &Member,
     old_members: &'a [Member],
 ) -> Option<&'a BTreeSet<String>> {
-    // An old member may have moved and changed its flags, and a new node may list the old ones. Only
-    // a `--peers` list without any of their names describes a cluster of other nodes.
-    let lists_old_member =
-        |peers: &BTreeSet<_>| old_members.iter().any(|it| peers.contains(&it.name));
-    if !node.founding_peers.as_ref().is_none_or(lists_old_member) {
+    if lists_only_new_nodes(node, old_members) {
         return None;
     }
     old_members.iter().flat_map(|member| &member.founding_peers).find(|peers| {
@@ -27,12 +30,15 @@ fn find_independent_founders<'a>(
     })
 }
 
+/// Returns whether `config` describes a separate cluster, which the old members will not join.
 pub(super) fn check_old_founders(
     config: &ClusterConfig,
     old_members: &[Member],
-) -> Result<(), BackupError> {
+) -> Result<bool, BackupError> {
     let node = Member::from_config(config);
-    let Some(founders) = find_independent_founders(&node, old_members) else { return Ok(()) };
+    let Some(founders) = find_independent_founders(&node, old_members) else {
+        return Ok(lists_only_new_nodes(&node, old_members));
+    };
     let founders = Vec::from_iter(founders.iter().map(|name| format!("`{name}`"))).join(", ");
     let Member { name, address, .. } = node;
     Err(BackupError::Unusable(format!(

@@ -71,9 +71,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let _lock = lock_for_reading(&backup_directory)?;
     let plan =
         RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
-    if !recovery.others_use_join {
-        plan.check_old_founders(&config.cluster)?;
-    }
+    let is_separate = !recovery.others_use_join && plan.check_old_founders(&config.cluster)?;
     let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(config, recovery.next_task_uid, begin_restore)?;
     let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
@@ -82,6 +80,12 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     inherit_directory_owner(data_directory)?;
     finish_restore(data_directory)?;
     print_report(&report);
+    if is_separate {
+        println!(
+            "This is a separate cluster: its `--peers` names no node that the backup knows. Those nodes \
+             join it only with `--join`. Emptied and started without it, they form a second cluster."
+        );
+    }
     Ok(())
 }
 

@@ -281,3 +281,20 @@ async fn assert_restore_is_refused_on_joined_node(
     assert!(error.to_string().contains("would form a second, empty cluster"), "{error}");
     Ok(())
 }
+
+#[tokio::test]
+async fn only_a_restore_under_new_names_reports_a_separate_cluster() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    take_backup(&cluster, 0).await?;
+    cluster.wipe_disk(0)?;
+    let path = get_backup_path(&cluster);
+    for (name, expected) in [(cluster.get_name(0), false), ("copy".into(), true)] {
+        let peers = format!("--peers={name}={}", cluster.get_peer_address(0));
+        let directory = format!("{path}-{name}");
+        let restore = ["restore", &path, "--name", &name, &peers, "--data-dir", &directory];
+        let output = cluster.run_command(&restore).await?;
+        assert_eq!(output.contains("This is a separate cluster"), expected, "{output}");
+    }
+    Ok(())
+}
