@@ -16,5 +16,4 @@
 - **Cost:** without a majority, `trust-disk` needs the master key.
 - **Rejected:** a barrier for every route. Backups and task listings must work without a majority.
 - **Not covered, from reading the code:** the leader does not check the key of an archive pin or of `replay-index`, so
-  one that began before the deletion completes. A node that reaches peers but no leader keeps its old keys, while it
-  can apply its peers' newer batches and report their status.
+  one that began before the deletion completes.

@@ -18,7 +18,7 @@ use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
 use crate::read::{PeerMonitor, ReadCoordinator};
-use crate::replica::{ReplicaContext, ReplicaState};
+use crate::replica::{PeerKeys, ReplicaContext, ReplicaState};
 use crate::retention::{PayloadKeeper, RetentionPlanner};
 use crate::scrub::Scrubber;
 use crate::snapshot::{SnapshotClient, SnapshotServer};
@@ -61,12 +61,14 @@ impl ReplicaComponents {
                 &runtime,
                 consensus.is_disk_verified(),
             )),
+            peer_keys: PeerKeys::default(),
             runtime,
             endpoint,
             consensus,
             payloads,
             engine,
         });
+        PeerKeys::register_service(&context);
         let state = Arc::new(ReplicaState::new(context.clone()));
         let scrubber = Scrubber::new(context.clone(), state.clone());
         let snapshot_server = SnapshotServer::new(context.clone(), state.clone());

@@ -131,6 +131,11 @@ impl Node {
         self.context.consensus.get_api_key_revision()
     }
 
+    /// Whether the index has batches of a peer that has applied the deletion of the local `key`.
+    pub fn is_key_deleted_on_peer(&self, key: &ApiKey) -> bool {
+        self.replica().context.peer_keys.is_key_deleted(key, self.get_api_key_revision())
+    }
+
     /// Registers a task through the leader, exactly once. `body` becomes its payload; an error of
     /// that stream aborts the write. `build_details` runs after the end of `body` and returns the
     /// task's initial `details` JSON object. Dropping the future is safe.

@@ -105,12 +105,16 @@ impl Applier {
 
     pub async fn run(self: Arc<Self>) {
         let attempts = open_attempt_counter(&self.context).await;
+        self.context.peer_keys.load_list(&self.context).await;
         let mut applied = self.context.consensus.watch_applied();
         let mut progress = self.state.watch_progress();
         let mut peers = self.peers.watch_view();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut next_backlog_check_at = Duration::ZERO;
         loop {
+            if !self.state.get_progress().may_be_ahead_of_log() {
+                self.context.peer_keys.delete_list(&self.context).await;
+            }
             let Some(step) = self.context.consensus.read_state(|state| self.plan_step(state))
             else {
                 self.snapshots.restart_replay();
@@ -177,6 +181,8 @@ impl Applier {
         let batch_uid = count_batches(self.state.get_progress().staged_position);
         match fetch_batch(&self.context, address, batch_uid).await {
             Some(BatchCopy::Batch(batch)) => {
+                let keys = self.context.peer_keys.fetch_list(&self.context, address);
+                keys.await.map_err(TransferError::PeerKeys)?;
                 let copy_hash = Some(batch.compute_input_hash());
                 return self
                     .apply_within_attempt_limit(batch, copy_hash, session_nonce, attempts)

@@ -2,12 +2,12 @@
 //! client copies them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_tasks::{TaskState, UpdateBackups};
+use lockstep_tasks::{ApiKeyIdentity, TaskState, UpdateBackups};
 use lockstep_types::versions::TASK_STORE;
 use lockstep_types::{
     ApiError, BatchUid, Checkpoint, ErrorCode, IndexFile, PayloadRef, SharedBytes, TaskUid,
@@ -44,6 +44,8 @@ struct OpenBackup {
     _checkpoint: Option<Arc<Checkpoint>>,
     /// Each file by its hexadecimal hash, with its content unless it is an index file.
     files: BTreeMap<String, (IndexFile, Option<SharedBytes>)>,
+    /// The API key that opened it.
+    owner: OnceLock<ApiKeyIdentity>,
 }
 
 /// The payloads of the tasks from a checkpoint up to `next_task_uid`.
@@ -116,7 +118,7 @@ impl BackupSource {
     /// Opens a backup of every task that was acknowledged before the call, or, without a leader,
     /// of every task that this node knows to be committed.
     pub async fn open_backup(&self) -> Result<BackupManifest, ApiError> {
-        self.check_capacity()?;
+        self.check_capacity().await?;
         let started_at = self.node.replica.context.clock.get_time_micros();
         let is_stale = !pass_read_barrier(&self.node).await;
         if is_stale && self.node.read_state(|state| state.last_task_uid().is_none()) {
@@ -192,10 +194,17 @@ impl BackupSource {
             }
         }
         if !contents.is_empty() {
-            self.check_capacity()?;
+            self.check_capacity().await?;
             page.location = Some(self.hold_files(None, contents));
         }
         Ok(page)
+    }
+
+    /// Makes the deletion of `owner` close a backup that this node has opened.
+    pub fn set_owner(&self, location: &BackupLocation, owner: Option<ApiKeyIdentity>) {
+        if let Some(((backup, _), owner)) = self.open_backups.lock().get(&location.id).zip(owner) {
+            backup.owner.get_or_init(|| owner);
+        }
     }
 
     /// Returns at most 2 MiB from `offset` of the file with the hexadecimal `hash`.
@@ -221,7 +230,19 @@ impl BackupSource {
         }
     }
 
-    fn check_capacity(&self) -> Result<(), ApiError> {
+    async fn close_backups_of_deleted_keys(&self) {
+        let get_owner = |(id, (backup, _)): (&u64, &(Arc<OpenBackup>, _))| {
+            Some((*id, backup.owner.get()?.clone()))
+        };
+        let mut owners = BTreeMap::from_iter(self.open_backups.lock().iter().filter_map(get_owner));
+        owners.retain(|_, key| self.node.read_state(|state| state.check_key_exists(key).is_err()));
+        if !owners.is_empty() {
+            self.close_backups(|id, _| owners.contains_key(&id)).await;
+        }
+    }
+
+    async fn check_capacity(&self) -> Result<(), ApiError> {
+        self.close_backups_of_deleted_keys().await;
         if self.open_backups.lock().len() < MAX_OPEN_BACKUP_COUNT {
             return Ok(());
         }
@@ -240,7 +261,7 @@ impl BackupSource {
         let files = files.map(|entry| (entry.0.hash.to_string(), entry)).collect();
         let (id, backup) = (
             self.node.runtime.random.generate_u64(),
-            OpenBackup { _checkpoint: checkpoint, files },
+            OpenBackup { _checkpoint: checkpoint, files, owner: OnceLock::new() },
         );
         self.open_backups.lock().insert(id, (Arc::new(backup), Instant::now()));
         BackupLocation { node_name: self.node.config.name.clone(), id }

@@ -12,7 +12,7 @@ use lockstep_runtime::{CallError, DiskSpace, Endpoint, NetworkError, Priority, R
 use lockstep_types::{EngineError, IndexEngine, NodeId};
 use tokio::time::Instant;
 
-use super::ReplicaConfig;
+use super::{PeerKeys, ReplicaConfig};
 use crate::apply::ApplyHistory;
 use crate::clock::ClusterClock;
 use crate::consensus::{ClusterView, Consensus};
@@ -28,6 +28,7 @@ pub(crate) struct ReplicaContext {
     pub runtime: Runtime,
     pub clock: Arc<ClusterClock>,
     pub apply_history: Arc<ApplyHistory>,
+    pub peer_keys: PeerKeys,
     pub endpoint: Endpoint,
     pub consensus: Consensus,
     pub payloads: PayloadStore,

@@ -6,12 +6,14 @@
 //! the task state, the progress.
 
 mod context;
+mod peer_keys;
 mod position;
 mod state;
 mod status;
 
 pub use crate::replica_config::ReplicaConfig;
 pub(crate) use context::{ReplicaContext, join_member_names};
+pub(crate) use peer_keys::PeerKeys;
 pub(crate) use position::*;
 pub(crate) use state::{CopiedBatch, Progress, ReplicaState, Restore};
 pub use status::*;

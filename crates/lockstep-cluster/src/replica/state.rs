@@ -78,6 +78,11 @@ impl Progress {
         self.pending_restore.is_none() && self.unverified_base.is_none()
     }
 
+    /// Whether the index may hold a batch that the local log lacks.
+    pub fn may_be_ahead_of_log(&self) -> bool {
+        !self.has_verified_base() || !self.copied_batches.is_empty()
+    }
+
     pub fn get_first_copied_uid(&self) -> Option<BatchUid> {
         self.copied_batches.front().map(|batch| batch.position.batch_uid)
     }

@@ -18,12 +18,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::catch_up::{Backlog, CatchUpTracker};
 use super::chunks::{CALL_TIMEOUT, CONCURRENT_CHUNKS, ChunkReader};
-use super::fallback::{delete_fallback, store_fallback};
+use super::fallback::{delete_fallback, store_fallback, verify_checkpoint};
 use super::server::{CloseSnapshot, HOLD_TIMEOUT, OpenSnapshot, ReadChunk, SnapshotOffer};
 use crate::consensus::Member;
 use crate::replica::{
-    ApplierPhase, CatchUpStage, ReplicaContext, ReplicaState, TransferProgress, count_batches,
-    get_retention_floor,
+    ApplierPhase, CatchUpStage, DigestCheck, ReplicaContext, ReplicaState, TransferProgress,
+    count_batches, get_retention_floor,
 };
 use crate::scrub::Scrub;
 
@@ -41,6 +41,8 @@ pub(crate) enum TransferError {
         "a snapshot of {0} bytes does not fit beside the index, which a voter keeps while there is no leader"
     )]
     InsufficientSpace(u64),
+    #[error("cannot copy a peer's list of API keys: {0}")]
+    PeerKeys(std::io::Error),
 }
 
 /// What happens to the local state if a download fits only without it.
@@ -142,7 +144,8 @@ impl SnapshotClient {
         let open_request =
             OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
         let offers = self.open_sources(&open_request).await;
-        let target = self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
+        let (source, target) =
+            self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
         let sources: Vec<Source> = offers.into_iter().map(|(source, _)| source).collect();
 
         let renew_holds = async {
@@ -153,7 +156,7 @@ impl SnapshotClient {
         };
         let result = tokio::select! {
             biased;
-            result = self.download_and_install(&target, &sources, policy) => result,
+            result = self.download_and_install(&target, Some(&source), &sources, policy) => result,
             result = renew_holds => result,
         };
         *self.transfer.lock() = None;
@@ -179,7 +182,7 @@ impl SnapshotClient {
             has_failed: false.into(),
         }));
         let result =
-            self.download_and_install(checkpoint, &sources, SpacePolicy::WithdrawState).await;
+            self.download_and_install(checkpoint, None, &sources, SpacePolicy::WithdrawState).await;
         *self.transfer.lock() = None;
         result
     }
@@ -219,7 +222,10 @@ impl SnapshotClient {
     }
 
     /// Prefers the offer that shares the most with the interrupted round, then the newest.
-    fn select_target(&self, offers: &[(Source, SnapshotOffer)]) -> Option<Arc<Checkpoint>> {
+    fn select_target(
+        &self,
+        offers: &[(Source, SnapshotOffer)],
+    ) -> Option<(Member, Arc<Checkpoint>)> {
         let mut transfer_files = self.transfer_files.lock();
         let (source, offer) = offers.iter().max_by_key(|(source, offer)| {
             let shared_bytes = sum_file_bytes(source.files.intersection(&transfer_files));
@@ -233,12 +239,14 @@ impl SnapshotClient {
             )
         })?;
         *transfer_files = source.files.clone();
-        Some(offer.checkpoint.clone())
+        Some((source.member.clone(), offer.checkpoint.clone()))
     }
 
+    /// `origin` is the member that has offered `target`, or `None` for a local checkpoint.
     async fn download_and_install(
         &self,
         target: &Arc<Checkpoint>,
+        origin: Option<&Member>,
         sources: &[Source],
         policy: SpacePolicy,
     ) -> Result<(), TransferError> {
@@ -280,6 +288,12 @@ impl SnapshotClient {
             .try_collect::<()>()
             .await?;
 
+        if let Some(origin) = origin
+            && verify_checkpoint(&self.context, target) == DigestCheck::Unfinished
+        {
+            let keys = self.context.peer_keys.fetch_list(&self.context, &origin.address);
+            keys.await.map_err(TransferError::PeerKeys)?;
+        }
         let _guard = self.state.lock_checkpoint().await;
         store_fallback(&self.context, &self.state, target).await?;
         self.state.prepare_installation();

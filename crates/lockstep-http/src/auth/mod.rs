@@ -168,6 +168,8 @@ impl Authenticator {
         } else {
             return Err(build_invalid_key_error());
         };
+        let access = access
+            .filter(|access| has_passed_barrier || !self.is_deleted_on_peer(&access.credential));
         let access = access.ok_or_else(|| self.build_unknown_key_error(has_passed_barrier))?;
         if self.is_expired(&access.credential) || !access.allows_action(action) {
             return Err(build_invalid_key_error());
@@ -225,6 +227,19 @@ impl Authenticator {
         } else {
             Ok(())
         }
+    }
+
+    /// Fails if the index may hold documents that were written after the deletion of the key of
+    /// `credential`, which the local log lacks. Load the index version first.
+    pub(crate) fn check_peer_keys(&self, credential: &Credential) -> ApiResult<()> {
+        if self.is_deleted_on_peer(credential) {
+            return Err(self.build_unknown_key_error(false));
+        }
+        Ok(())
+    }
+
+    fn is_deleted_on_peer(&self, credential: &Credential) -> bool {
+        credential.key.as_ref().is_some_and(|key| self.node.is_key_deleted_on_peer(&key.definition))
     }
 
     fn is_expired(&self, credential: &Credential) -> bool {

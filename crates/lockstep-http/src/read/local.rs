@@ -92,6 +92,9 @@ impl ReadExecutor for HttpRead<'_> {
                 Err(error) => return refuse_admission(error),
             };
         let Some(version) = api.engine.get_version() else { return LocalOutcome::Unsuitable };
+        if let Err(error) = api.authenticator.check_peer_keys(&request.credential) {
+            return LocalOutcome::Answered(build_error_response(error));
+        }
         let (freshness, result) = match gate.check_version(version.position) {
             VersionCheck::Unsuitable => return LocalOutcome::Unsuitable,
             VersionCheck::Refused(freshness, error) => (freshness, Err(error)),

@@ -82,8 +82,13 @@ fn parse_number(request: &Request, name: &str) -> ApiResult<Option<u64>> {
     request.query.parse_with(name, ErrorCode::BadRequest, parse_integer)
 }
 
-pub(super) async fn open_backup(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
-    let manifest = api.call_node(|node| async move { node.backups().open_backup().await });
+pub(super) async fn open_backup(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
+    let key = request.credential.get_key_identity();
+    let manifest = api.call_node(|node| async move {
+        let manifest = node.backups().open_backup().await?;
+        node.backups().set_owner(&manifest.location, key);
+        ApiResult::Ok(manifest)
+    });
     Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&manifest.await?)))
 }
 
@@ -105,8 +110,13 @@ pub(super) async fn close_backup(api: &Api, request: &mut Request, _: &Access) -
 pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let batch_uid = parse_number(request, "batch")?.unwrap_or(0);
     let key_revision = parse_number(request, "keyRevision")?;
+    let key = request.credential.get_key_identity();
     let page = api.call_node(|node| async move {
-        node.backups().read_archive_page(batch_uid, key_revision).await
+        let page = node.backups().read_archive_page(batch_uid, key_revision).await?;
+        if let Some(location) = &page.location {
+            node.backups().set_owner(location, key);
+        }
+        ApiResult::Ok(page)
     });
     let page = page.await?;
     let header = request.head.headers.get(CLIENT_VERSION_HEADER);

@@ -242,42 +242,81 @@ async fn cluster_update_without_a_majority_requires_the_master_key() -> Result<(
     client.get_json("/tasks").await.map(drop)
 }
 
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "a deleted key has read a newer document")]
-async fn deleted_key_reads_no_newer_document_without_a_majority() {
-    let search_with_deleted_key = async || -> Result<String> {
-        let (mut cluster, _) = start_cluster(5, &[]).await?;
-        let master = cluster.get_client(0);
-        let key = create_key(&master, &["search"], &["*"]).await?;
-        load_parts(&master).await?;
-        cluster.verify_convergence().await?;
-        cluster.terminate_node(0).await?;
-        let leader_index = cluster.wait_for_leader().await?;
-        let leader = cluster.get_client(leader_index);
-        let key_path = format!("/keys/{}", key["uid"].as_str().unwrap());
-        leader.send_json(Method::DELETE, &key_path, &json!({})).await?.into_success()?;
-        let documents = json!([{"id": 999_999, "name": "unreleased"}]);
-        leader.run_task(Method::POST, "/indexes/parts/documents", &documents).await?;
-        for node in cluster.list_other_nodes(&[0, leader_index]) {
-            cluster.kill_node(node);
-        }
-        // The restart ends its leadership, so it sends no log entries.
-        cluster.terminate_node(leader_index).await?;
-        cluster.start_node(leader_index)?;
-        cluster.start_node(0)?;
-        let path = format!("{SEARCH_PATH}?q=unreleased");
-        wait_until("node 0 has copied the batch", async || {
-            let request = master.build_request(Method::GET, &path).header("Lockstep-Read", "local");
-            let response = lockstep_verify::Response::receive(request).await?.into_success()?;
-            anyhow::ensure!(response["hits"] == documents, "{response}");
-            Ok(())
-        })
-        .await?;
-        cluster.kill_node(leader_index);
-        let client = replace_credential(&master, key["key"].as_str())?;
-        Ok(client.get(&path).await?.body["hits"].to_string())
+/// With `is_truncated`, the node copies a checkpoint instead of a batch, and then restarts.
+async fn search_copied_state_with_deleted_key(is_truncated: bool) -> Result<()> {
+    let short_retention = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
+    let (mut cluster, _) =
+        start_cluster(5, if is_truncated { &short_retention } else { &[] }).await?;
+    let master = cluster.get_client(0);
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let valid_key = create_key(&master, &["search"], &["*"]).await?;
+    load_parts(&master).await?;
+    cluster.verify_convergence().await?;
+    cluster.terminate_node(0).await?;
+    let leader_index = cluster.wait_for_leader().await?;
+    let leader = cluster.get_client(leader_index);
+    let key_path = format!("/keys/{}", key["uid"].as_str().unwrap());
+    leader.send_json(Method::DELETE, &key_path, &json!({})).await?.into_success()?;
+    let documents = json!([{"id": 999_999, "name": "unreleased"}]);
+    let uid = leader.run_task(Method::POST, "/indexes/parts/documents", &documents).await?;
+    wait_until("the batch is below the retention floor", async || {
+        let status = leader.get_json("/cluster").await?;
+        ensure!(!is_truncated || status["replication"]["retentionFloor"].as_u64() > Some(uid));
+        Ok(())
+    })
+    .await?;
+    for node in cluster.list_other_nodes(&[0, leader_index]) {
+        cluster.kill_node(node);
+    }
+    // The restart ends its leadership, so it sends no log entries.
+    cluster.terminate_node(leader_index).await?;
+    cluster.start_node(leader_index)?;
+    cluster.start_node(0)?;
+    let path = format!("{SEARCH_PATH}?q=unreleased");
+    let valid_client = replace_credential(&master, valid_key["key"].as_str())?;
+    let search_with_valid_key = async || {
+        let request =
+            valid_client.build_request(Method::GET, &path).header("Lockstep-Read", "local");
+        let response = lockstep_verify::Response::receive(request).await?.into_success()?;
+        ensure!(response["hits"] == documents, "{response}");
+        Ok(())
     };
-    let hits = search_with_deleted_key().await.unwrap();
+    wait_until("node 0 has copied the batch", search_with_valid_key).await?;
+    cluster.kill_node(leader_index);
+    if is_truncated {
+        cluster.kill_node(0);
+        cluster.start_node(0)?;
+        wait_until("node 0 has loaded the copy", search_with_valid_key).await?;
+    }
+    let response = replace_credential(&master, key["key"].as_str())?.get(&path).await?;
+    let hits = response.body["hits"].to_string();
     assert!(!hits.contains("unreleased"), "a deleted key has read a newer document");
+    assert_error(&response, 503, "replica_unavailable");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleted_key_reads_no_newer_document_without_a_majority() -> Result<()> {
+    search_copied_state_with_deleted_key(false).await
+}
+
+#[tokio::test]
+async fn deleted_key_reads_no_copied_checkpoint_after_a_restart() -> Result<()> {
+    search_copied_state_with_deleted_key(true).await
+}
+
+#[tokio::test]
+async fn open_backups_of_a_deleted_key_refuse_no_other_backup() -> Result<()> {
+    let (cluster, _) = start_cluster(1, &[]).await?;
+    let (master, path) = (cluster.get_client(0), "/cluster/backups");
+    let key = create_key(&master, &["*"], &["*"]).await?;
+    let client = replace_credential(&master, key["key"].as_str())?;
+    for _ in 0..8 {
+        client.build_request(Method::POST, path).send().await?.error_for_status()?;
+    }
+    assert_eq!(master.build_request(Method::POST, path).send().await?.status(), 429);
+    let key_path = format!("/keys/{}", key["uid"].as_str().unwrap());
+    master.send_json(Method::DELETE, &key_path, &json!({})).await?.into_success()?;
+    assert_eq!(master.build_request(Method::POST, path).send().await?.status(), 200);
+    Ok(())
 }

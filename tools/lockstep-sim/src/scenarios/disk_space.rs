@@ -3,7 +3,7 @@
 use lockstep_cluster::TaskRequest;
 use lockstep_runtime::Disk;
 use lockstep_tasks::TaskOperation;
-use lockstep_types::{ErrorCode, IndexOperation};
+use lockstep_types::{ErrorCode, IndexEngine, IndexOperation};
 
 use super::client_operations::create_request;
 use super::*;
@@ -157,5 +157,38 @@ fn large_deletion_may_use_the_reserve() {
         let request = TaskRequest::new(TaskOperation::Index(operation));
         let response = simulation.send_request(0, request, 1, BODY_BYTES);
         assert!(simulation.wait_for_uid(&response).is_ok());
+    });
+}
+
+#[test]
+fn voter_without_a_leader_deletes_no_checkpoint_for_a_snapshot() {
+    run_scenario(|simulation, _, _| {
+        simulation
+            .restart_with_config(|config| config.replica.pin_timeout = Duration::from_secs(10));
+        let task_count = simulation.count_published_tasks(0);
+        let (leader, behind) = simulation.write_beside_stopped_follower(2);
+        let ahead = (behind + 1) % HOST_COUNT;
+        simulation.wait_until(|simulation| simulation.is_finished(ahead, task_count + 1));
+        simulation.wait_until(|simulation| {
+            let node = simulation.get_node(ahead);
+            node.read_state(|state| state.retention().floor == state.last_finished_position())
+        });
+        for offset in [0, 3, 4] {
+            simulation.crash_host((leader + offset) % HOST_COUNT);
+        }
+        simulation.router.lock().blocked_links.extend(list_links(behind));
+        simulation.start_hosts(&[behind]);
+        simulation.run_for_millis(3000);
+        let checkpoint = simulation.get_process(ahead).engine.get_committed_checkpoint().unwrap();
+        let size_bytes = checkpoint.files.iter().map(|file| file.size_bytes).sum();
+        simulation.hosts[behind].disk.set_available_bytes(Some(size_bytes));
+        simulation.router.lock().blocked_links.clear();
+        simulation.run_for_millis(5000);
+        assert_eq!(simulation.count_published_tasks(behind), task_count);
+        assert!(simulation.has_intact_checkpoint(behind));
+
+        simulation.hosts[behind].disk.set_available_bytes(None);
+        simulation
+            .wait_until(|simulation| simulation.count_published_tasks(behind) == task_count + 2);
     });
 }
