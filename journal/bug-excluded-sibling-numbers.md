@@ -44,4 +44,6 @@ next small settings change into a reindex that outlasts its client's timeout.
 
 **Cost.** After a start or a merge, the first such search reads those documents on up to 8 threads and cannot
 be canceled. Its duration depends on how many documents have the number, in excluded attributes too. The
-paths then stay in memory, about 4 bytes for each nested number.
+paths then stay in memory, about 4 bytes for each nested number. With 300,000 documents of 0.2.0 and a development
+build on a shared machine, the first search took 5 ms for a rare number and 453 ms for a frequent one, and the
+next 2 ms.

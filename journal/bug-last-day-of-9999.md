@@ -35,3 +35,4 @@ layer. Filters read the stored column, so logged deletions keep their results.
 
 **Cost.** A column with such a value is also held in memory. The first search that needs it after a start or a
 merge builds it, and sorting by it uses no row table. Other columns of such an index cost one binary search.
+With 300,000 documents of 0.2.0 and a development build, the first sort took 35 ms instead of 15, and the next 2 ms.

@@ -12,3 +12,10 @@
 **Test.** `text_cases::a_last_stop_word_is_ignored_without_prefix_search`.
 
 **Cost.** None.
+
+**With prefix search.** Another independent model tester showed the same under the default `prefixSearch`:
+`socket 1/2 in` missed the title "Socket 1/2 in", because the prefix was required and the stop word is not
+indexed. A last stop word is now a prefix only if the query has no other term. See
+`a_last_stop_word_is_a_prefix_only_if_it_is_the_only_term`.
+
+**Cost.** While `hose intake` is being typed, `hose in` returns the hits of `hose`.

@@ -26,4 +26,5 @@ index whose keys do not look like data.
 
 **Cost.** A search with a leading `*` reads the documents that have one of its words under such keys, even if
 the pattern selects none of them. As [for numbers](bug-nested-search-attribute.md), a word that over 5,000
-live documents have there is left out of those keys, and the answer says `degraded`.
+live documents have there is left out of those keys, and the answer says `degraded`. With 3,000 candidates, a
+search took 20 ms instead of 1 in a development build.

@@ -17,6 +17,8 @@ pub struct CodeRules {
     pub has_part_number_name: bool,
     /// A short end of a part number with zeros has the key of [`pad_partial_key`].
     pub pads_partial_keys: bool,
+    /// A value with at most one space may have `MAX_COMPACT_CODE_TOKEN_COUNT` tokens.
+    pub allows_long_codes: bool,
 }
 
 /// Shorter parts and prefixes of a part number match too many values to be useful.
@@ -33,6 +35,8 @@ const MAX_KEY_CHARACTERS: usize = 48;
 const MAX_PARTIAL_KEY_TOKEN_COUNT: usize = 4096;
 const MAX_CODE_WORD_BYTES: usize = 4;
 const MAX_CODE_TOKEN_COUNT: usize = 8;
+/// Each change between letters and digits starts a token, so `6ES7 214-1AG40-0XB0` has ten.
+const MAX_COMPACT_CODE_TOKEN_COUNT: usize = 16;
 
 /// Appends the canonical form of the concatenation of the normalized `pieces`.
 pub fn canonicalize_code<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut String) {
@@ -106,10 +110,14 @@ pub fn is_code_token(token: Token<'_>) -> bool {
 
 /// Whether a value outside `partNumberAttributes` gets a key.
 #[inline]
-fn is_code_value(tokens: &TokenList) -> bool {
+fn is_code_value(tokens: &TokenList, rules: CodeRules) -> bool {
     let is_plain = |token: Token<'_>| token.text.bytes().all(|byte| byte.is_ascii_alphanumeric());
     let numbers = tokens.iter().filter(|token| token.kind == TokenKind::Number);
-    tokens.len() <= MAX_CODE_TOKEN_COUNT
+    let is_compact = || {
+        tokens.len() <= MAX_COMPACT_CODE_TOKEN_COUNT
+            && tokens.iter().skip(1).filter(|token| token.gap >= Gap::Space).count() <= 1
+    };
+    (tokens.len() <= MAX_CODE_TOKEN_COUNT || rules.allows_long_codes && is_compact())
         && tokens.iter().all(|token| is_code_token(token) && is_plain(token))
         && numbers.map(|token| token.text.len()).sum::<usize>() >= MIN_PARTIAL_KEY_BYTES
 }
@@ -123,7 +131,7 @@ fn has_characters<'a>(pieces: impl Iterator<Item = &'a str>, min_count: usize) -
 /// word beside a space is a brand or a model, as in `Bosch 0986494524`.
 pub fn is_named_code<'a>(tokens: impl Iterator<Item = Token<'a>> + Clone) -> bool {
     let mut pairs = tokens.clone().zip(tokens.clone().skip(1));
-    tokens.clone().nth(MAX_CODE_TOKEN_COUNT).is_none()
+    tokens.clone().nth(MAX_KEY_CHARACTERS).is_none()
         && pairs.all(|(left, right)| {
             right.gap < Gap::Space || (is_code_token(left) && is_code_token(right))
         })
@@ -151,7 +159,7 @@ pub fn visit_code_keys(
 ) {
     let is_part_number = rules.is_part_number;
     let is_named = rules.has_part_number_name && is_named_code(tokens.iter());
-    if !is_part_number && !is_named && !is_code_value(tokens) {
+    if !is_part_number && !is_named && !is_code_value(tokens, rules) {
         return;
     }
     let start_count = if is_part_number { MAX_PARTIAL_KEY_TOKEN_COUNT } else { 1 };

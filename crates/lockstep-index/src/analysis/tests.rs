@@ -6,8 +6,12 @@ use rand::prelude::*;
 use super::*;
 use crate::Settings;
 
-const PART_NUMBER_RULES: CodeRules =
-    CodeRules { is_part_number: true, has_part_number_name: false, pads_partial_keys: true };
+const PART_NUMBER_RULES: CodeRules = CodeRules {
+    is_part_number: true,
+    has_part_number_name: false,
+    pads_partial_keys: true,
+    allows_long_codes: true,
+};
 
 /// Joins the tokens by a character for each gap: `+` none, `_` punctuation, a space, or `|` hard.
 fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {

@@ -44,6 +44,7 @@ impl CodeMatcher<'_> {
             is_part_number: role.is_part_number,
             has_part_number_name: role.names_parts,
             pads_partial_keys: true,
+            allows_long_codes: true,
         };
         visit_code_keys(tokens, rules, buffer, |key, token, is_whole| {
             key.extend(is_whole.then_some(CODE_END));

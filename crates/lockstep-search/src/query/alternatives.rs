@@ -5,7 +5,7 @@ use itertools::Itertools;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
     Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
-    list_plural_forms, normalize_text, write_pair_key, write_title_key,
+    is_minor_word, list_plural_forms, normalize_text, write_pair_key, write_title_key,
 };
 
 use super::MatchKind::*;
@@ -209,11 +209,19 @@ impl Builder<'_> {
         }
     }
 
-    /// Adds the pair of term `index` and the next one.
+    /// Adds the pair of term `index` and the next one. Like the pairs of the index, it skips the minor
+    /// words, which are terms under a `matchingStrategy`.
     fn add_pair(&mut self, index: usize) {
-        let [left, right, ..] = self.text.terms[index..] else { return };
+        let is_counted = |term: &&Term| {
+            term.kind != TermKind::Word
+                || term.is_prefix
+                || !is_minor_word(&self.text.tokens, term.first_token)
+        };
+        let mut later = self.text.terms[index + 1..].iter().take_while(|it| it.gap != Gap::Hard);
+        let left = self.text.terms.get(index).filter(is_counted);
+        let Some((left, right)) = left.zip(later.find(is_counted)) else { return };
         let tokens = [left.last_token, right.first_token].map(|token| self.text.tokens.get(token));
-        let ([Some(first), Some(second)], true) = (tokens, right.gap != Gap::Hard) else { return };
+        let [Some(first), Some(second)] = tokens else { return };
         let pairs = match first.kind == TokenKind::Number || second.kind == TokenKind::Number {
             true => &mut self.query.number_pairs,
             false => &mut self.query.word_pairs,
@@ -225,6 +233,12 @@ impl Builder<'_> {
         );
         let is_prefix = right.is_prefix && right.kind != TermKind::Code;
         self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, is_prefix);
+        let next_token = self.text.terms[index + 1].first_token;
+        if next_token != right.first_token {
+            // The pairs of `HDMI-to-VGA` skip no word.
+            let key = create_pair_key(first.text, self.text.get_word(next_token));
+            self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, false);
+        }
     }
 
     /// Adds the words and numbers that term `first` forms with the next ones.

@@ -147,3 +147,42 @@ fn brands_and_sizes_are_no_part_numbers_under_default_settings() {
         assert_eq!(engine.search_ids(json!({"q": query})), [1, 2], "{query}");
     }
 }
+
+fn assert_long_numbers_match(engine_version: u32) {
+    let numbers = ["6ES7 214-1AG40-0XB0", "6ES7 214-1BG40-0XB0", "GA-F2A78M-D3H"];
+    for attribute in ["sku", "model"] {
+        let documents = (901..)
+            .zip(numbers)
+            .map(|(id, it)| json!({"id": id, "name": "Controller", attribute: it}));
+        let mut engine =
+            TestEngine::with_engine_version(engine_version, json!({}), documents.collect());
+        engine.engine_version = lockstep_types::ENGINE_VERSION;
+        engine.delete_documents(crate::client::INDEX_UID, "[1]".to_owned());
+        for (query, id) in
+            [("6ES7214-1AG40-0XB0", 901), ("6ES72141AG400XB0", 901), ("GAF2A78MD3H", 903)]
+        {
+            let body = json!({"q": query, "attributesToHighlight": [attribute]});
+            let hits = engine.run_search(body).unwrap()["hits"].take();
+            assert_eq!(crate::client::get_ids(&hits), [id], "{query} is not found in {attribute}");
+            assert!(
+                hits[0]["_formatted"][attribute].as_str().unwrap().starts_with("<em>"),
+                "{hits}"
+            );
+        }
+        if attribute == "sku" {
+            assert_eq!(engine.search_ids(json!({"q": numbers[0]})), [901]);
+        }
+    }
+}
+
+#[test]
+fn a_number_of_over_8_tokens_matches_any_spelling_under_default_settings() {
+    assert_long_numbers_match(lockstep_types::ENGINE_VERSION);
+}
+
+/// A known issue: see `journal/bug-long-part-numbers.md`.
+#[test]
+#[should_panic(expected = "6ES7214-1AG40-0XB0 is not found in sku")]
+fn a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index() {
+    assert_long_numbers_match(2);
+}

@@ -328,3 +328,31 @@ fn a_frequent_number_beside_a_nested_attribute_to_search_on_degrades_the_answer(
         }
     }
 }
+
+#[test]
+fn a_last_stop_word_is_a_prefix_only_if_it_is_the_only_term() {
+    let documents = json!([{"id": 1, "name": "Intake hose 3/8"}, {"id": 2, "name": "Hose 3/8 in"}]);
+    let engine = TestEngine::with_index(json!({"stopWords": ["in"]}), documents);
+    assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in"})), [2, 1]);
+    assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [2, 1]);
+    assert_eq!(engine.search_ids(json!({"q": "in"})), [1]);
+}
+
+#[test]
+fn word_order_across_a_minor_word_counts_under_a_matching_strategy() {
+    for (query, names) in [
+        ("hdmi to vga", ["VGA to HDMI adapter", "HDMI to VGA adapter"]),
+        ("hdmi to vga", ["VGA-to-HDMI adapter", "HDMI-to-VGA adapter"]),
+        ("3/8 to 1/2", ["Adapter 1/2 to 3/8 drive", "Adapter 3/8 to 1/2 drive"]),
+        ("nut and bolt", ["Nut-and-bolt organizer tray", "nut and bolt"]),
+    ] {
+        let documents = json!([{"id": 901, "name": names[0]}, {"id": 902, "name": names[1]}]);
+        let engine = TestEngine::with_index(json!({}), documents);
+        for strategy in ["all", "last", "frequency"] {
+            let body = json!({"q": query, "matchingStrategy": strategy, "showRankingScore": true});
+            let hits = engine.run_search(body).unwrap()["hits"].take();
+            assert_eq!(crate::client::get_ids(&hits), [902, 901], "{names:?} under {strategy}");
+            assert_eq!(hits[0]["_rankingScore"] == 1.0, query == names[1], "{names:?}");
+        }
+    }
+}

@@ -71,7 +71,7 @@ enum Kind {
 }
 
 fn is_named_code(tokens: &[String]) -> bool {
-    tokens.len() <= 8
+    tokens.len() <= 48
         && tokens.iter().all(|it| is_code_token(it))
         && tokens.iter().any(|it| is_number(it))
         && tokens.concat().len() >= 5
@@ -173,7 +173,7 @@ impl Search<'_> {
         let whole = strip_leading_zeros(&tokens.concat());
         let digit_count: usize =
             tokens.iter().filter(|token| is_number(token)).map(String::len).sum();
-        let is_code = tokens.len() <= 8
+        let is_code = tokens.len() <= if value.0.matches(' ').count() <= 1 { 16 } else { 8 }
             && tokens.iter().all(|it| is_code_token(it))
             && digit_count >= 3
             && whole.len() >= 5;
@@ -514,10 +514,15 @@ impl Search<'_> {
                 total[0] += u64::from(!is_equal && !matches.clone().any(is_category_match))
                     << u64::from(is_last);
             }
-            if !is_last {
-                let (left, right) =
-                    (self.terms[term].1.last().unwrap(), &self.terms[term + 1].1[0]);
-                let is_prefix = self.is_prefix(term + 1) && self.terms[term + 1].1.len() == 1;
+            let is_counted = |&term: &usize| {
+                let Term { text, is_phrase } = self.terms[term].0;
+                *is_phrase || text != MINOR_WORD || self.is_prefix(term)
+            };
+            if let Some(next) =
+                (term + 1..term_count).find(is_counted).filter(|_| is_counted(&term))
+            {
+                let (left, right) = (self.terms[term].1.last().unwrap(), &self.terms[next].1[0]);
+                let is_prefix = self.is_prefix(next) && self.terms[next].1.len() == 1;
                 let is_pair = |(first, second): (&str, &str)| {
                     let (second, right) = (strip_plural(second), strip_plural(right));
                     strip_plural(first) == strip_plural(left)

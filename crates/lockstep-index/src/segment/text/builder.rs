@@ -207,6 +207,7 @@ impl<'a> TextBuilder<'a> {
                 has_part_number_name: self.analyzer_version >= 3
                     && has_part_number_name(settings, &name),
                 pads_partial_keys: self.analyzer_version >= 3,
+                allows_long_codes: self.analyzer_version >= 3,
             },
             title_priority: get_title_priority(settings, self.fallback_title, &name),
             languages: Language::from_locales(settings.get_locales(&name)),
