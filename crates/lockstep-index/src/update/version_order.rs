@@ -167,8 +167,14 @@ impl<'a> VersionedDocument<'a> {
     }
 
     /// Handles a write below the floor, and returns whether it applies nevertheless: if a filter has
-    /// set the floor, and the write changes the values that matched.
-    fn lower_floor(&mut self, write: &Write, version: WriteVersion) -> Result<bool, ApiError> {
+    /// set the floor, and the write changes the values that matched. If their hashes differ,
+    /// `is_unchanged` may still rule that out.
+    fn lower_floor(
+        &mut self,
+        write: &Write,
+        version: WriteVersion,
+        is_unchanged: impl FnOnce(&FloorCondition) -> bool,
+    ) -> Result<bool, ApiError> {
         let Some(condition) = self.history.condition.as_mut() else { return Ok(false) };
         let hash_new_value = |path: &str| match write.action {
             Action::Delete => Some(0),
@@ -178,7 +184,7 @@ impl<'a> VersionedDocument<'a> {
         let mut values = condition.values.iter().filter(|value| value.since <= version);
         let changed =
             values.find(|it| hash_new_value(&it.path).is_some_and(|hash| hash != it.hash));
-        let Some(changed) = changed else {
+        let Some(changed) = changed.filter(|_| !is_unchanged(condition)) else {
             // Beside an absent value, the condition may have those of an older floor.
             if condition.values.iter().all(|value| value.hash != 0) {
                 let values = condition.values.iter_mut();

@@ -10,11 +10,11 @@ use lockstep_types::ApiError;
 
 use super::VersionedDocument;
 use super::key_log::{create_placeholder, encode_log};
-use crate::update::decision::{Action, Write, WriteResult};
+use crate::update::decision::{Action, Write, WriteResult, WriteRules};
 use crate::update::past_state::{PastState, has_recorded_values, hash_path_value, overlaps_path};
 use crate::versioning::{
-    MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion, is_large_object,
-    prune_object,
+    FloorCondition, MAX_PAST_VALUE_BYTES, PastValue, RemovedDocument, Stamp, WriteVersion,
+    is_large_object, prune_object,
 };
 use crate::{RawField, get_top_level_name, iterate_fields, push_field, unescape_string};
 
@@ -27,7 +27,37 @@ const PLACEHOLDER_PREFIX: &str = "\\u0000";
 /// Decoding this many bytes of a [`RemovedDocument`] counts as visiting one field.
 const BYTES_PER_FIELD: usize = 32;
 
-impl VersionedDocument<'_> {
+impl<'a> VersionedDocument<'a> {
+    fn from_removed(
+        rules: &'a WriteRules<'a>,
+        id: &'a str,
+        removed: &'a RemovedDocument,
+        removal_version: WriteVersion,
+    ) -> Self {
+        Self {
+            omitted_names: removed.omitted_names.clone(),
+            removal_version: Some(removal_version),
+            ..Self::new(rules, id, &removed.json, &removed.stamp)
+        }
+    }
+
+    /// Whether `write` is an update after which the filter of `condition` certainly reads the same
+    /// state of this removed document.
+    fn keeps_matched_state(mut self, write: &Write<'a>, condition: &FloorCondition) -> bool {
+        let (Action::Update(_), Some(end), None) =
+            (write.action, self.removal_version, condition.possible_deletion)
+        else {
+            return false;
+        };
+        let paths = Vec::from_iter(condition.values.iter().map(|value| value.path.clone()));
+        let (old_floor, old_state) = (self.floor, self.get_timeline().compute_state(&paths, end));
+        matches!(old_state, PastState::Json(_))
+            && write.version >= Some(old_floor)
+            && self.apply_write(write, &mut WriteResult::default()).is_ok()
+            && self.floor == old_floor
+            && self.get_timeline().compute_state(&paths, end) == old_state
+    }
+
     /// Returns the encoded [`RemovedDocument`] for a floor whose filter reads `paths`.
     pub(super) fn encode_removed_document(&self, paths: &[String]) -> Box<[u8]> {
         let (mut history, mut omitted_names) = (self.history.clone(), self.omitted_names.clone());
@@ -108,7 +138,14 @@ impl VersionedDocument<'_> {
         if stamp.is_some_and(|it| version < it.floor && it.history.condition.is_none()) {
             return Ok(false);
         }
-        if write.filter_paths.is_none() && self.lower_floor(write, version)? {
+        let Self { rules, id, floor, .. } = *self;
+        let is_unchanged = |condition: &FloorCondition| {
+            removed.as_ref().is_some_and(|removed| {
+                VersionedDocument::from_removed(rules, id, removed, floor)
+                    .keeps_matched_state(write, condition)
+            })
+        };
+        if write.filter_paths.is_none() && self.lower_floor(write, version, is_unchanged)? {
             return Ok(true);
         }
         self.check_possible_deletion(write.action, version)?;
@@ -139,9 +176,7 @@ impl VersionedDocument<'_> {
             return Ok(false);
         }
         let mut document =
-            VersionedDocument::new(self.rules, self.id, &removed.json, &removed.stamp);
-        document.omitted_names = removed.omitted_names.clone();
-        document.removal_version = Some(self.floor);
+            VersionedDocument::from_removed(self.rules, self.id, removed, self.floor);
         if let Some(paths) = write.filter_paths.filter(|_| version >= document.floor) {
             let state = document.get_timeline().compute_state(paths, version);
             if !self.rules.filter_floors.may_match_own_filter(&state, &mut result.pending_states) {

@@ -60,6 +60,12 @@ fn a_repeated_write_succeeds_below_a_filter_that_deleted_its_object() {
 }
 
 #[test]
+fn a_repeated_column_of_a_flat_table_succeeds_below_a_filter_that_deleted_it() {
+    let writes = [r#"POST"p":5,"p.net":0"#, r#""p":6"#, r#""p.net":0"#, FREE_PART_DELETION];
+    assert_repeats_change_nothing(&writes, &[2, 3, 4, 2, 1]);
+}
+
+#[test]
 fn a_repeated_write_succeeds_below_a_filter_that_never_matched() {
     for newest in [r#""p.net":104"#, r#""p":{"net":104}"#] {
         let writes =
