@@ -6,8 +6,8 @@
 
 **Cause.** The floor has one hash of all members that overlap the filter's path. The hash of a row with some of them differs, although the row changes nothing.
 
-**Fix.** If the hashes differ, the update is applied to a copy of the removed document. It counts as outdated if the filter then reads the same known state.
+**Fix.** If the hashes differ, the write is applied to a copy of the removed document. It counts as outdated if the filter then reads the same known state.
 
-**Test.** `a_repeated_column_of_a_flat_table_succeeds_below_a_filter_that_deleted_it`. Of 3,000 random histories, 20 instead of 44 have a refused repeat.
+**Test.** `a_repeated_column_of_a_flat_table_succeeds_below_a_filter_that_deleted_it`. Of 3,000 random histories, 17 instead of 44 have a refused repeat.
 
-**Cost.** One more evaluation of an update that failed before.
+**Cost.** One more evaluation of a write that failed before.

@@ -10,8 +10,8 @@ use crate::versioning::{
     are_overlapping, may_omit_paths,
 };
 use crate::{
-    RawField, Settings, get_top_level_name, is_path_within, iterate_fields, push_field,
-    strip_parent_path, unescape_string,
+    RawField, Settings, get_top_level_name, is_path_within, iterate_fields, iterate_parent_paths,
+    push_field, strip_parent_path, unescape_string,
 };
 
 /// Most states of [`PastState::OneOf`].
@@ -288,7 +288,19 @@ impl<'a> Timeline<'a, '_> {
                     .max()
                     .unwrap_or(unlogged_since)
             };
-            let since = self.iterate_keys(std::slice::from_ref(path)).map(get_since).min();
+            let keys = self.iterate_keys(std::slice::from_ref(path));
+            let versions = BTreeMap::from_iter(keys.map(|it| (it.0, get_since(it))));
+            // A late object would absorb a dotted key, which a newer value of its parent then removes.
+            let has_newer_parent = |RawField { key, .. }| {
+                versions.contains_key(key)
+                    && iterate_parent_paths(key)
+                        .any(|parent| versions.get(parent) > versions.get(key))
+            };
+            let since = versions
+                .values()
+                .copied()
+                .min()
+                .filter(|_| !iterate_fields(&state).any(has_newer_parent));
             let hash = hash_path_value(&state, path).unwrap_or(0);
             MatchedValue { path: path.clone(), hash, since: since.unwrap_or(floor).max(floor) }
         };

@@ -41,20 +41,22 @@ impl<'a> VersionedDocument<'a> {
         }
     }
 
-    /// Whether `write` is an update after which the filter of `condition` certainly reads the same
-    /// state of this removed document.
+    /// Whether the filter of `condition` certainly reads the same state of this removed document
+    /// after `write`.
     fn keeps_matched_state(mut self, write: &Write<'a>, condition: &FloorCondition) -> bool {
-        let (Action::Update(_), Some(end), None) =
-            (write.action, self.removal_version, condition.possible_deletion)
+        let (Some(version), Some(end), None) =
+            (write.version, self.removal_version, condition.possible_deletion)
         else {
             return false;
         };
         let paths = Vec::from_iter(condition.values.iter().map(|value| value.path.clone()));
-        let (old_floor, old_state) = (self.floor, self.get_timeline().compute_state(&paths, end));
+        let old_state = self.get_timeline().compute_state(&paths, end);
+        let expected_floor =
+            if matches!(write.action, Action::Update(_)) { self.floor } else { version };
         matches!(old_state, PastState::Json(_))
-            && write.version >= Some(old_floor)
+            && version >= self.floor
             && self.apply_write(write, &mut WriteResult::default()).is_ok()
-            && self.floor == old_floor
+            && self.floor == expected_floor
             && self.get_timeline().compute_state(&paths, end) == old_state
     }
 

@@ -63,6 +63,18 @@ fn a_repeated_write_succeeds_below_a_filter_that_deleted_its_object() {
 fn a_repeated_column_of_a_flat_table_succeeds_below_a_filter_that_deleted_it() {
     let writes = [r#"POST"p":5,"p.net":0"#, r#""p":6"#, r#""p.net":0"#, FREE_PART_DELETION];
     assert_repeats_change_nothing(&writes, &[2, 3, 4, 2, 1]);
+    assert_repeats_change_nothing(&[writes[0], writes[2], writes[1], writes[3]], &[1, 2, 3, 4]);
+}
+
+#[test]
+fn a_late_replacement_removes_a_matched_dotted_key_with_its_object() {
+    assert_last_write_is_exact_or_refused(&[
+        (2, r#""q.supplier":"north""#),
+        (4, r#""q":null"#),
+        (6, r#""q":null"#),
+        (5, "FILTERq.supplier = north"),
+        NORTH_REPLACEMENT,
+    ]);
 }
 
 #[test]
