@@ -8,9 +8,25 @@ lose their connections. After its restart it repairs the file from a peer.
 
 **Cause.** Index files are mapped, and Linux reports an unreadable page of a mapping only by that signal.
 
-**Open.** Two designs were considered, and neither was built. A signal handler could map zeros over the
-page and mark the file as damaged. Every search, merge and batch that is running would then continue on
-wrong bytes, and each would have to discard its result, so one omission turns a crash into a wrong answer.
-Reading with system calls replaces the whole read path of the engine.
+**Fix.** A signal handler counts the error, maps zeros over the page and resumes the thread. Each version carries the
+count from before its checkpoint was loaded, and is void once the count has risen. That is checked after the work and
+wherever a result leaves the engine: reads, sampled queries, batches, write sets, checkpoints and scrubs. Merges,
+preparations and caches need no check, because their results belong to the void version. A panic or failed checksum
+on the zeros becomes the same I/O error, so it deletes nothing and is no failed attempt at a batch.
 
-**Test.** `read_routing::node_survives_a_read_error_on_a_mapped_page`, expected to fail.
+The node then does what it did after its restart: it loads its checkpoint with new maps and replays the log. Reads are
+forwarded meanwhile.
+
+Two values outlive a version and needed a change. The shared compression dictionaries are now hashed and parsed from one
+copy. A thread's ranking buffer kept the deferred candidates of a search that had panicked, and is now cleared.
+
+**Rejected.** Reading with system calls replaces the whole read path. Marking only the file as damaged is not enough:
+after a transient error it passes its verification, while a merge has already copied the zeros.
+
+**Tests.** `node_survives_a_read_error_on_a_mapped_page` and
+`a_transient_page_error_fails_every_operation_until_the_checkpoint_is_loaded_again`. In two runs of 110 s on
+one and three processes, random index files were truncated for 250 ms under searches and writes. They had 140 reloads,
+172,000 right answers, no wrong one and no exit.
+
+**Cost.** Two memory fences for each read. Maps of payloads, scratch files and backups have no such check, so an
+unreadable page of theirs still ends the process.

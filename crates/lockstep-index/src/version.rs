@@ -26,6 +26,9 @@ pub struct Version {
     pub indexes: IndexTable,
     /// That of the last batch, or of the one being applied.
     pub(crate) engine_version: u32,
+    /// `FileStore::page_errors` from before its first ancestor was loaded. Once that count rises,
+    /// this version and every result of it may derive from zeros.
+    pub(crate) page_error_count: u64,
 }
 
 impl Version {

@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 use lockstep_types::SharedBytes;
 
+use crate::PageErrorFlag;
+
 /// The unit in which a file is cached, and in which a bad sector makes it unreadable.
 pub const PAGE_BYTES: usize = 4 << 10;
 const REWRITE_BLOCK_BYTES: usize = 1 << 20;
@@ -128,8 +130,9 @@ pub trait DiskFile: Send + Sync + 'static {
     /// Maps the whole file. The caller must not modify or truncate it while the map is alive.
     fn map_bytes(&self) -> io::Result<SharedBytes>;
 
-    /// Like `map_bytes`, but a page fault reads no neighboring pages.
-    fn map_bytes_for_random_access(&self) -> io::Result<SharedBytes> {
+    /// Like `map_bytes`, but a page fault reads no neighboring pages. An unreadable page sets the
+    /// flag and then reads as zeros, so the caller must check the flag before it uses a result.
+    fn map_bytes_for_random_access(&self, _flag: Arc<PageErrorFlag>) -> io::Result<SharedBytes> {
         self.map_bytes()
     }
 

@@ -7,6 +7,7 @@
 mod disk;
 mod endpoint;
 mod network;
+mod page_errors;
 pub mod system;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -20,6 +21,7 @@ pub use disk::{
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};
+pub use page_errors::{PageErrorCounter, PageErrorFlag, is_page_error};
 
 /// The clocks of one node. Timeouts and periodic work use `tokio::time` instead.
 pub trait Clock: Send + Sync + 'static {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use lockstep_runtime::{Disk, OpenMode};
+use lockstep_runtime::{Disk, OpenMode, PageErrorCounter, PageErrorFlag};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use parking_lot::Mutex;
 
@@ -46,6 +46,7 @@ pub(crate) enum Durability {
 pub struct StoredFile {
     pub id: IndexFile,
     map: SharedBytes,
+    page_error: Arc<PageErrorFlag>,
     pub(crate) durability: Mutex<Durability>,
     /// Whether the last verification found other content.
     pub(crate) is_damaged: AtomicBool,
@@ -64,6 +65,11 @@ impl StoredFile {
         bytes.get(range.clone()).is_some().then(|| bytes.slice(range))
     }
 
+    /// A map with a page error keeps its zeros, even if the file passes a verification.
+    fn is_intact(&self) -> bool {
+        !self.is_damaged.load(Relaxed) && !self.page_error.is_set()
+    }
+
     fn is_unused(self: &Arc<Self>) -> bool {
         Arc::strong_count(self) == 1 && Arc::strong_count(&self.map) == 1
     }
@@ -78,6 +84,7 @@ struct Directory {
     synced_hashes: Mutex<BTreeSet<Digest>>,
     spares: Mutex<SpareFiles>,
     modifications: Modifications,
+    page_errors: PageErrorCounter,
     next_temporary_number: AtomicU64,
     /// The sum of all `SpaceReservation`s.
     reserved_bytes: Arc<AtomicU64>,
@@ -129,6 +136,7 @@ impl FileStore {
         });
         let directory = Directory {
             modifications: Modifications::new(watcher),
+            page_errors: PageErrorCounter::default(),
             disk,
             path: path.to_owned(),
             files: Mutex::new(files),
@@ -193,6 +201,12 @@ impl FileStore {
         &self.directory.path
     }
 
+    /// A value that derives from mapped bytes is valid only while this count is the one from before
+    /// their files were opened.
+    pub fn page_errors(&self) -> &PageErrorCounter {
+        &self.directory.page_errors
+    }
+
     pub(crate) fn modifications(&self) -> &Modifications {
         &self.directory.modifications
     }
@@ -243,12 +257,13 @@ impl FileStore {
         id: IndexFile,
         source_path: &Path,
     ) -> io::Result<(Arc<StoredFile>, bool)> {
-        let map =
-            self.disk().open_file(source_path, OpenMode::Read)?.map_bytes_for_random_access()?;
+        let page_error = self.page_errors().create_flag();
+        let map = (self.disk().open_file(source_path, OpenMode::Read)?)
+            .map_bytes_for_random_access(page_error.clone())?;
         populate_page_tables((*map).as_ref());
         let mut files = self.directory.files.lock();
         if let Some(Some(file)) = files.get(&id.hash)
-            && !file.is_damaged.load(Relaxed)
+            && file.is_intact()
         {
             return Ok((file.clone(), false));
         }
@@ -264,8 +279,13 @@ impl FileStore {
             // An earlier process wrote the file, and its fsync may have failed.
             durability = Durability::SyncFailed;
         }
-        let file =
-            StoredFile { id, map, durability: Mutex::new(durability), is_damaged: false.into() };
+        let file = StoredFile {
+            id,
+            map,
+            page_error,
+            durability: Mutex::new(durability),
+            is_damaged: false.into(),
+        };
         let file = Arc::new(file);
         files.insert(id.hash, Some(file.clone()));
         Ok((file, true))
@@ -273,7 +293,7 @@ impl FileStore {
 
     /// The file `id`, if it is mapped and passed its last verification.
     pub fn find_intact_file(&self, id: IndexFile) -> Option<Arc<StoredFile>> {
-        self.find_file(id.hash).filter(|file| !file.is_damaged.load(Relaxed))
+        self.find_file(id.hash).filter(|file| file.is_intact())
     }
 
     /// Declares which of the files from earlier processes are durable. [`Self::sync_file`] writes
@@ -314,7 +334,7 @@ impl FileStore {
         let used_bytes: u64 = files.values().flatten().map(|file| file.id.size_bytes).sum();
         move || {
             for (path, file) in unused {
-                let intact = file.filter(|file| !file.is_damaged.load(Relaxed));
+                let intact = file.filter(|file| file.is_intact());
                 store.release_temporary_file(path, intact.map_or(0, |file| file.id.size_bytes));
             }
             let missing_bytes = store.disk().get_space(store.directory()).map_or(0, |space| {

@@ -311,6 +311,14 @@ impl ReplicaState {
         });
     }
 
+    /// Reloads the local checkpoint if `error` is an unreadable page, which voids the loaded state.
+    pub fn reload_after_page_error(&self, error: &EngineError) {
+        if matches!(error, EngineError::Io(error) if lockstep_runtime::is_page_error(error)) {
+            tracing::error!(%error, "loading the index from its checkpoint again");
+            self.end_session(Restore::FromLocalCheckpoint);
+        }
+    }
+
     pub fn request_replacement(&self) {
         self.progress.send_modify(|progress| progress.needs_replacement = true);
     }

@@ -218,6 +218,9 @@ impl Scrubber {
         if self.state.get_session_nonce() != session_nonce {
             return Err("the state was replaced during the scrub".into());
         }
+        if let Err(error) = &result {
+            self.state.reload_after_page_error(error);
+        }
         let is_unreadable = matches!(result, Err(EngineError::Io(_)));
         *unreadable_pass_count = if is_unreadable { *unreadable_pass_count + 1 } else { 0 };
         if *unreadable_pass_count >= MAX_UNREADABLE_PASS_COUNT {

@@ -109,7 +109,8 @@ impl ReadExecutor for HttpRead<'_> {
                         }
                     })
                 };
-                let build = match api.engine.run_checked_read(|| run_without_waiting(run)) {
+                let build = match api.engine.run_checked_read(&version, || run_without_waiting(run))
+                {
                     Ok(Ok(result)) => break (freshness, result),
                     Ok(Err(build)) => build,
                     Err(error) => return LocalOutcome::Failed(error),

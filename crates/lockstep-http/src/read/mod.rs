@@ -88,10 +88,14 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
 pub(crate) fn register_sampler(api: &Api) {
     let engine = api.engine.clone();
     api.node.replica().scrubber.set_sampler(Arc::new(move || {
-        let version = engine.get_version()?;
+        let (version, engine) = (engine.get_version()?, engine.clone());
         Some(SampledVersion {
             position: version.position?,
-            run_queries: Box::new(move |seed| lockstep_search::run_sampled_queries(&version, seed)),
+            run_queries: Box::new(move |seed| {
+                let run = || lockstep_search::run_sampled_queries(&version, seed);
+                // No hashes are consistent with those of any replica.
+                engine.run_checked_read(&version, run).unwrap_or_default()
+            }),
         })
     }));
 }

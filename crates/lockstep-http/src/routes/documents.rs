@@ -142,9 +142,10 @@ async fn check_deletion_scope(api: &Api, index_uid: &str, filter: Value) -> ApiR
         return Ok(());
     }
     let engine = api.engine.clone();
-    let index = engine.get_version().and_then(|version| version.get_index(index_uid).ok().cloned());
-    let Some(index) = index else { return Ok(()) };
-    let check = move || engine.run_checked_read(|| check_version_2_deletion(&index, &filter));
+    let Some(version) = engine.get_version() else { return Ok(()) };
+    let Ok(index) = version.get_index(index_uid).cloned() else { return Ok(()) };
+    let check =
+        move || engine.run_checked_read(&version, || check_version_2_deletion(&index, &filter));
     api.node.runtime().run_blocking(Priority::Foreground, check).await.map_err(|error| {
         api_error!(ErrorCode::Internal, "This node cannot evaluate `filter`: {error}")
     })?

@@ -206,6 +206,7 @@ pub(super) fn open_version(
         position: Some(checkpoint.position),
         indexes: indexes.into_iter().collect(),
         engine_version: manifest.engine_version,
+        ..Version::default()
     };
     if !crate::migration::has_digest(&version, checkpoint.position.digest) {
         return Err(create_corruption_error("the manifest does not match the checkpoint's digest"));

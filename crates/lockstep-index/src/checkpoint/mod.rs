@@ -139,12 +139,14 @@ impl Checkpointer {
 
     fn write_version(&self, version: &Version) -> io::Result<Option<Arc<Checkpoint>>> {
         let Some(position) = version.position else { return Ok(None) };
+        self.files.page_errors().check_count(version.page_error_count)?;
         // A merge may have copied bytes that another program had changed.
         self.files.verify_modified_files()?;
         let sections = list_sections(version);
         pack_sections(&self.files, &sections)?;
         let files = self.sync_files(&sections)?;
         let manifest = encode_manifest(version, &files);
+        self.files.page_errors().check_count(version.page_error_count)?;
         let checkpoint = Arc::new(Checkpoint { position, files, manifest });
         self.retention.lock().issued.push(Arc::downgrade(&checkpoint));
         Ok(Some(checkpoint))
@@ -241,7 +243,7 @@ impl Checkpointer {
         let _guard = self.commit_lock.lock();
         self.retention.lock().deletion = Deletion::Forbidden;
         self.load_fallback();
-        let mut stored = None;
+        let (mut stored, page_error_count) = (None, self.files.page_errors().get_count());
         let result = self.read_checkpoint_file(CHECKPOINT_FILE_NAME).and_then(|checkpoint| {
             stored = checkpoint.map(Arc::new);
             let Some(checkpoint) = stored.clone() else { return Ok(Version::default()) };
@@ -266,6 +268,7 @@ impl Checkpointer {
             self.retention.lock().set_committed(Some(checkpoint));
             Ok(version)
         });
+        let result = result.map(|version| Version { page_error_count, ..version });
         if result.is_err() {
             // A repair needs the list of its files.
             self.retention.lock().committed = stored;
@@ -304,11 +307,12 @@ impl Checkpointer {
         if migration::needs_migration(checkpoint) {
             return self.migrate_checkpoint(checkpoint, policy).map(drop);
         }
+        let page_error_count = self.files.page_errors().get_count();
         let open_file = |id| -> io::Result<Arc<StoredFile>> {
             self.files.find_intact_file(id).map_or_else(|| self.files.open_file(id), Ok)
         };
         let files = map_in_parallel(checkpoint.files.clone(), open_file)?;
-        let version = open_version(&self.files, checkpoint, files)?;
+        let version = Version { page_error_count, ..open_version(&self.files, checkpoint, files)? };
         self.sync_files(&list_sections(&version))?;
         self.commit_and_publish(Arc::new(checkpoint.clone()), version)
     }

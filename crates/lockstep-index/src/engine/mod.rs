@@ -127,14 +127,42 @@ impl Engine {
         self.components.publisher.get_served_version()
     }
 
-    /// Runs `read` on a version of this engine, and classifies its failures. It also fails while
+    /// Runs `read` on a `version` of this engine, and classifies its failures. It also fails while
     /// another program's write to an index file is unverified, which `verify_files` ends.
-    pub fn run_checked_read<T>(&self, read: impl FnOnce() -> T) -> Result<T, EngineError> {
-        catch_failures(|| {
+    pub fn run_checked_read<T>(
+        &self,
+        version: &Version,
+        read: impl FnOnce() -> T,
+    ) -> Result<T, EngineError> {
+        self.catch_page_errors(version.page_error_count, || {
             self.components.files.check_unmodified()?;
             let result = read();
             self.components.files.check_unmodified().map(|()| result)
         })
+    }
+
+    /// Like `catch_failures`, but any result becomes an I/O error unless the count of page errors is
+    /// still `expected_count`. Zeros also cause panics and failed checksums.
+    fn catch_page_errors<T>(
+        &self,
+        expected_count: u64,
+        operation: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T, EngineError> {
+        let page_errors = self.components.files.page_errors();
+        page_errors.check_count(expected_count)?;
+        let result = catch_failures(operation);
+        page_errors.check_count(expected_count)?;
+        result
+    }
+
+    /// Runs an `operation` that reads the newest version, and classifies its failures.
+    fn run_on_newest_version<T>(
+        &self,
+        operation: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T, EngineError> {
+        let Components { files, publisher, .. } = &*self.components;
+        let count = publisher.get_version().map(|version| version.page_error_count);
+        self.catch_page_errors(count.unwrap_or_else(|| files.page_errors().get_count()), operation)
     }
 
     /// Returns once no merge is pending. For each merge that this call runs, `before_install` is
@@ -164,7 +192,11 @@ impl Engine {
         operation: impl FnOnce(&Checkpointer) -> io::Result<T> + Send,
     ) -> Result<T, EngineError> {
         let Components { checkpointer, preparer, suspected_corruption, .. } = &*self.components;
-        let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)));
+        let page_errors = self.components.files.page_errors();
+        let count = page_errors.get_count();
+        // A success has published its version, whose first use reports a page error.
+        let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)))
+            .map_err(|error| page_errors.check_count(count).err().map_or(error, EngineError::Io));
         preparer.cache.clear();
         *suspected_corruption.lock() = None;
         if result.is_ok() {
@@ -285,7 +317,8 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        let result = catch_failures(|| self.components.preparer.prepare_task(operation, payload));
+        let result = self
+            .run_on_newest_version(|| self.components.preparer.prepare_task(operation, payload));
         // The files of a preparation that filled the disk must not refuse the next write.
         result.inspect_err(|_| self.components.checkpointer.delete_unused_files())
     }
@@ -305,7 +338,7 @@ impl IndexEngine for Engine {
         let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
         // A bulk payload takes a second of every core, which must not delay searches.
         let pool = &self.components.preparer.nice_pool;
-        catch_failures(|| Ok(if is_small { read() } else { pool.install(read) }))
+        self.run_on_newest_version(|| Ok(if is_small { read() } else { pool.install(read) }))
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {
@@ -316,7 +349,7 @@ impl IndexEngine for Engine {
         if let Some(cause) = self.components.suspected_corruption.lock().clone() {
             return Err(EngineError::Corrupt(cause));
         }
-        catch_failures(|| self.apply_tasks(batch))
+        self.run_on_newest_version(|| self.apply_tasks(batch))
     }
 
     fn publish_batches(&self, last_uid: BatchUid) {
@@ -324,7 +357,7 @@ impl IndexEngine for Engine {
     }
 
     fn create_checkpoint(&self) -> Result<Option<Arc<Checkpoint>>, EngineError> {
-        catch_failures(|| self.components.checkpointer.create_checkpoint())
+        self.run_on_newest_version(|| self.components.checkpointer.create_checkpoint())
     }
 
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
@@ -387,11 +420,11 @@ impl IndexEngine for Engine {
     }
 
     fn verify_files(&self) -> Result<(), EngineError> {
-        catch_failures(|| self.scrub_version(false).map(drop))
+        self.run_on_newest_version(|| self.scrub_version(false).map(drop))
     }
 
     fn scrub_state(&self) -> Result<Option<AppliedPosition>, EngineError> {
-        catch_failures(|| self.scrub_version(true))
+        self.run_on_newest_version(|| self.scrub_version(true))
     }
 
     fn wait_for_merge_backlog(&self) {

@@ -41,9 +41,11 @@ pub(crate) fn rebuild_version(
     policy: &MergePolicy,
     checkpoint: &Checkpoint,
 ) -> io::Result<Version> {
+    let page_error_count = files.page_errors().get_count();
     let stored_files: Vec<_> =
         checkpoint.files.iter().map(|id| files.open_file(*id)).try_collect()?;
-    let mut version = Version { position: Some(checkpoint.position), ..Version::default() };
+    let mut version =
+        Version { position: Some(checkpoint.position), page_error_count, ..Version::default() };
     for stored in stored::open_indexes(checkpoint, &stored_files)? {
         tracing::info!(index = stored.uid, "migrating an index from format version 1");
         version.indexes.insert(stored.uid.clone(), Arc::new(rebuild_index(files, policy, stored)?));

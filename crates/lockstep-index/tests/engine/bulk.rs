@@ -202,9 +202,9 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
             assert_eq!(get_layer_count(&engine), 1);
         }
         assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
-        assert!(engine.engine.run_checked_read(|| ()).is_err());
+        assert!(engine.run_checked_read(|| ()).is_err());
         assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
-        assert_eq!(engine.engine.run_checked_read(|| count_price(&engine, 7)).unwrap(), 1);
+        assert_eq!(engine.run_checked_read(|| count_price(&engine, 7)).unwrap(), 1);
     }
 }
 
@@ -225,7 +225,7 @@ fn the_scrub_rebuilds_a_corrupt_overlay_in_the_served_and_each_staged_version() 
     for published_count in 0..=2 {
         engine.engine.publish_batches(served_uid + published_count);
         let read = || [7, 999_999].map(|price| count_price(&engine, price));
-        assert_eq!(engine.engine.run_checked_read(read).unwrap(), [1, published_count]);
+        assert_eq!(engine.run_checked_read(read).unwrap(), [1, published_count]);
     }
     engine.apply_task(create_price_list(3..4, 7));
     assert_eq!(count_price(&engine, 7), 2);

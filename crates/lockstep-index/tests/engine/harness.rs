@@ -119,6 +119,10 @@ impl TestEngine {
         self.engine.get_version().unwrap().indexes[INDEX_UID].clone()
     }
 
+    pub fn run_checked_read<T>(&self, read: impl FnOnce() -> T) -> Result<T, EngineError> {
+        self.engine.run_checked_read(&self.engine.get_version().unwrap(), read)
+    }
+
     pub fn prepare_task(&self, task: &Task) {
         self.engine.prepare_task(&task.operation, &task.create_payload()).unwrap();
     }

@@ -330,7 +330,7 @@ fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
     let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
     engine.apply_task(create_documents(0..24));
     let checkpoint = engine.commit_checkpoint();
-    let can_read = || engine.engine.run_checked_read(|| ()).is_ok();
+    let can_read = || engine.run_checked_read(|| ()).is_ok();
     assert!(can_read(), "the engine's own writes count as modifications");
     for &id in &checkpoint.files {
         let path = engine.directory.path().join(format!("{}.index", id.hash));
@@ -338,10 +338,9 @@ fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
         let write_byte = |byte| {
             fs::File::options().write(true).open(&path).unwrap().write_all_at(&[byte], 0).unwrap()
         };
-        assert!(engine.engine.run_checked_read(|| write_byte(bytes[0])).is_err());
+        assert!(engine.run_checked_read(|| write_byte(bytes[0])).is_err());
         assert!(
             engine
-                .engine
                 .run_checked_read(|| unreachable!())
                 .is_err_and(|error| matches!(error, EngineError::Io(_)))
         );

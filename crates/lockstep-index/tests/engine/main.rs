@@ -12,6 +12,7 @@ mod large_documents;
 mod late_deletions;
 mod model;
 mod operations;
+mod page_errors;
 mod quoted_cells;
 mod recovery;
 mod refusals;

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use lockstep_types::SharedBytes;
 
+use super::guarded_map::GuardedMap;
 use crate::disk::get_parent_directory;
-use crate::{Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode};
+use crate::{Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode, PageErrorFlag};
 
 pub struct SystemDisk;
 
@@ -163,11 +164,11 @@ impl DiskFile for SystemFile {
         Ok(Arc::new(unsafe { memmap2::Mmap::map(&self.0)? }))
     }
 
-    fn map_bytes_for_random_access(&self) -> io::Result<SharedBytes> {
+    fn map_bytes_for_random_access(&self, flag: Arc<PageErrorFlag>) -> io::Result<SharedBytes> {
         // SAFETY: as in `map_bytes`.
         let map = unsafe { memmap2::Mmap::map(&self.0)? };
         map.advise(memmap2::Advice::Random)?;
-        Ok(Arc::new(map))
+        Ok(Arc::new(GuardedMap::new(map, flag)))
     }
 
     /// `read` caches a file in units of at most the device's readahead, by default 128 KiB.

@@ -1,7 +1,6 @@
 //! What reads and health checks return on a node that is rejected, alone or damaged.
 
 use std::os::unix::fs::FileExt;
-use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +10,6 @@ use serde_json::{Value, json};
 use crate::catalog::*;
 use crate::create_options;
 use crate::lost_disks::wait_for_status_field;
-
-const SIGBUS: i32 = 7;
 
 async fn read_with_mode(client: &Client, path: &str, mode: Option<&str>) -> Result<Response> {
     let mut request = client.build_request(Method::GET, path);
@@ -193,12 +190,18 @@ async fn import_and_truncate(cluster: &Cluster, parts: &Value) -> Result<Vec<(Pa
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node must forward a read of an unreadable page")]
-async fn node_survives_a_read_error_on_a_mapped_page() {
-    let cluster = Cluster::start(create_options().with_node_count(3)).await.unwrap();
-    import_and_truncate(&cluster, &generate_parts(0..20_000)).await.unwrap();
-    let listing = cluster.get_client(0).get_json(&format!("{DOCUMENTS_PATH}?limit=20000")).await;
-    listing.expect("the node must forward a read of an unreadable page");
+async fn node_survives_a_read_error_on_a_mapped_page() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
+    import_and_truncate(&cluster, &parts).await?;
+    let path = format!("{DOCUMENTS_PATH}?limit=20000");
+    let listing = client.get_json(&path).await;
+    assert!(
+        listing.expect("the node must forward a read of an unreadable page")["results"] == parts
+    );
+    let read_locally = async || read_with_mode(&client, &path, Some("local")).await?.into_success();
+    assert!(wait_until("the node has repaired itself", read_locally).await?["results"] == parts);
+    cluster.verify_convergence().await
 }
 
 #[tokio::test]
@@ -207,10 +210,11 @@ async fn node_keeps_its_file_after_sigbus_and_repairs_it() -> Result<()> {
     let (client, parts) = (cluster.get_client(0), generate_parts(0..20_000));
     let large_files = import_and_truncate(&cluster, &parts).await?;
     let listing_path = format!("{DOCUMENTS_PATH}?limit=20000");
-    assert!(read_with_mode(&client, &listing_path, None).await.is_err());
-    assert_eq!(cluster.wait_for_exit(0).await?.signal(), Some(SIGBUS));
-
     cluster.isolate_nodes(&[0]);
+    assert!(read_with_mode(&client, &listing_path, Some("local")).await?.into_success().is_err());
+    wait_for_status_field(&cluster, 0, "/replica/error").await?;
+
+    cluster.kill_node(0);
     cluster.start_node(0)?;
     wait_for_status_field(&cluster, 0, "/replica/error").await?;
     assert!(large_files.iter().all(|(path, _)| path.exists()));

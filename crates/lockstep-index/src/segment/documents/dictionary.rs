@@ -116,8 +116,10 @@ impl Dictionary {
 
     /// Reads the result of [`Self::serialize`]. Equal dictionaries are one value in the process, so
     /// that the segments of an index share its cache lines, and `Arc::ptr_eq` compares content.
-    pub fn open(mut bytes: &[u8]) -> Arc<Self> {
+    pub fn open(bytes: &[u8]) -> Arc<Self> {
         static OPEN: Mutex<BTreeMap<u128, Weak<Dictionary>>> = Mutex::new(BTreeMap::new());
+        // A page error between two passes over a map would store wrong tokens under the right hash.
+        let mut bytes = &bytes.to_vec()[..];
         let hash = twox_hash::XxHash3_128::oneshot(bytes);
         let mut open = OPEN.lock();
         if let Some(dictionary) = open.get(&hash).and_then(Weak::upgrade) {

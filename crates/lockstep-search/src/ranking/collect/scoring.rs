@@ -54,6 +54,8 @@ impl Scorer {
         let limit = collector.get_cost_limit(segment, self.window.first().copied().unwrap_or(0));
         self.fill_queue((segment, criteria), (bounds.titles, driver), limit, scratch);
         let Self { window, queue, deferred, competitive, batch, .. } = self;
+        // A search that panicked on damaged bytes may have left its candidates on this thread.
+        deferred.clear();
         let first_length =
             collector.capacity.saturating_add(SPARE_BATCH_LENGTH).min(MAX_BATCH_LENGTH);
         for defers in [queue.len() > first_length, false] {
