@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryFutureExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::Value;
@@ -43,6 +43,17 @@ pub struct ResponseError {
 pub fn create_progress_bar(total_bytes: u64) -> Result<ProgressBar> {
     let template = "{bar:40} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {msg}";
     Ok(ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(template)?))
+}
+
+/// The result of a node's health check, ordered from the best node for a request to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ProbeResult {
+    Fresh,
+    NotFresh,
+    /// A request would fail at once.
+    ConnectionError,
+    /// A request could last for its whole timeout.
+    Timeout,
 }
 
 pub struct Client {
@@ -85,33 +96,45 @@ impl Client {
     /// first that responds. A paused or removed node would hold a request for its whole timeout.
     /// Returns whether it has found a fresh node among several.
     pub async fn select_responsive_url(&self, first_index: usize) -> bool {
-        self.select_url_among(first_index..first_index + self.urls.len()).await
+        let (result, index) = self.find_best_url(first_index..first_index + self.urls.len()).await;
+        self.url_index.fetch_max(index, Ordering::Relaxed);
+        result == ProbeResult::Fresh
     }
 
-    /// Directs later requests to another node than the one at `failed_index`, even if only that one is fresh.
+    /// Directs later requests to another node than the one at `failed_index`, even if only that one is
+    /// fresh. It remains a candidate only if no other node responds.
     pub async fn skip_failed_url(&self, failed_index: usize) {
-        self.select_url_among(failed_index + 1..failed_index + self.urls.len()).await;
+        let retry_index = failed_index + self.urls.len();
+        let mut best = self.find_best_url(failed_index + 1..retry_index).await;
+        if best.0 > ProbeResult::NotFresh {
+            best = best.min(self.find_best_url(retry_index..retry_index + 1).await);
+        }
+        self.url_index.fetch_max(best.1, Ordering::Relaxed);
     }
 
-    async fn select_url_among(&self, indexes: std::ops::Range<usize>) -> bool {
-        let first_index = indexes.start;
-        let probe_node = |index| {
-            let probe = self.build_request(index, Method::GET, "/health/fresh");
-            probe.timeout(PROBE_TIMEOUT).send().map_ok(move |response| (index, response.status()))
-        };
+    /// Returns the best result, and the first of `indexes` that has it. A single URL is not probed.
+    async fn find_best_url(&self, indexes: std::ops::Range<usize>) -> (ProbeResult, usize) {
+        let mut best = (ProbeResult::Timeout, indexes.start);
         let indexes = indexes.filter(|_| self.urls.len() > 1);
-        let mut probes = FuturesOrdered::from_iter(indexes.map(probe_node));
-        let mut responsive_index = None;
-        while let Some(result) = probes.next().await {
-            let Ok((index, status)) = result else { continue };
-            if status.is_success() {
-                self.url_index.fetch_max(index, Ordering::Relaxed);
-                return true;
-            }
-            responsive_index.get_or_insert(index);
+        let mut probes = FuturesOrdered::from_iter(
+            indexes.map(|index| async move { (self.probe_node(index).await, index) }),
+        );
+        while best.0 != ProbeResult::Fresh
+            && let Some(candidate) = probes.next().await
+        {
+            best = best.min(candidate);
         }
-        self.url_index.fetch_max(responsive_index.unwrap_or(first_index), Ordering::Relaxed);
-        false
+        best
+    }
+
+    async fn probe_node(&self, index: usize) -> ProbeResult {
+        let probe = self.build_request(index, Method::GET, "/health/fresh");
+        match probe.timeout(PROBE_TIMEOUT).send().await {
+            Ok(response) if response.status().is_success() => ProbeResult::Fresh,
+            Ok(_) => ProbeResult::NotFresh,
+            Err(error) if error.is_timeout() => ProbeResult::Timeout,
+            Err(_) => ProbeResult::ConnectionError,
+        }
     }
 
     /// Successive values of `attempt` select successive nodes.

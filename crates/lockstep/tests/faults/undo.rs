@@ -354,32 +354,65 @@ async fn commands_send_at_most_one_request_to_a_failed_first_url() -> Result<()>
     Ok(())
 }
 
+/// Answers the health checks, and closes the connections of `request_count` other requests.
+async fn wait_for_requests(
+    listener: &TcpListener,
+    health_status: &str,
+    mut request_count: usize,
+) -> Result<()> {
+    while request_count > 0 {
+        let (mut connection, mut line) =
+            (BufReader::new(listener.accept().await?.0), String::new());
+        connection.read_line(&mut line).await.ok();
+        if line.starts_with("GET /health") {
+            let response = format!("HTTP/1.1 {health_status}\r\nConnection: close\r\n\r\n");
+            connection.write_all(response.as_bytes()).await.ok();
+        } else if !line.is_empty() {
+            request_count -= 1;
+        }
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_retry_leaves_a_failed_node_for_one_that_is_not_fresh() -> Result<()> {
     let cluster = start_cluster(1).await?;
     let (failed, stale) =
         (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
     let urls = format!("http://{},http://{}", failed.local_addr()?, stale.local_addr()?);
-    // Answers the health checks, and closes the connections of `request_count` other requests.
-    let wait_for_requests =
-        async |listener: &TcpListener, health_status, mut request_count: usize| {
-            while request_count > 0 {
-                let (mut connection, mut line) =
-                    (BufReader::new(listener.accept().await?.0), String::new());
-                connection.read_line(&mut line).await.ok();
-                if line.starts_with("GET /health") {
-                    let response = format!("HTTP/1.1 {health_status}\r\nConnection: close\r\n\r\n");
-                    connection.write_all(response.as_bytes()).await.ok();
-                } else if !line.is_empty() {
-                    request_count -= 1;
-                }
-            }
-            anyhow::Ok(())
-        };
     let arguments = ["backup", &get_backup_path(&cluster), "--url", &urls];
     tokio::select! {
         result = wait_for_requests(&stale, "503 Service Unavailable", 1) => result,
         _ = wait_for_requests(&failed, "200 OK", 2) => anyhow::bail!("the retry went to the failed node"),
         _ = cluster.run_command(&arguments) => anyhow::bail!("the command has ended without a retry"),
     }
+}
+
+#[tokio::test]
+async fn a_retry_returns_to_the_failed_node_if_the_other_is_paused() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    // An invalid status fails the probe at once, as a restarting node does.
+    for health_status in ["200 OK", "503 Service Unavailable", "invalid"] {
+        let (failed, paused) =
+            (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
+        let urls = format!("http://{},http://{}", failed.local_addr()?, paused.local_addr()?);
+        let wait_for_request_to_paused_node = async {
+            let (mut connections, mut line) = (Vec::new(), String::new());
+            while !line.starts_with("POST") {
+                let mut connection = BufReader::new(paused.accept().await?.0);
+                line.clear();
+                connection.read_line(&mut line).await.ok();
+                connections.push(connection);
+            }
+            anyhow::bail!("the retry went to the paused node after the status `{health_status}`")
+        };
+        let path = format!("{}-{health_status}", get_backup_path(&cluster));
+        let arguments = ["backup", &path, "--url", &urls];
+        tokio::select! {
+            result = wait_for_requests(&failed, health_status, 2) => result?,
+            result = wait_for_request_to_paused_node => return result,
+            _ = cluster.run_command(&arguments) => anyhow::bail!("the command has ended without a retry"),
+        }
+    }
+    Ok(())
 }
