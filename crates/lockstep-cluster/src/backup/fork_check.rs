@@ -5,6 +5,7 @@
 //! The cluster eventually deletes both, so the directory records a detected fork, and its last tasks
 //! are also compared with the first task of each term.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use lockstep_tasks::TaskState;
@@ -12,19 +13,46 @@ use lockstep_types::{BatchUid, Digest, TaskUid, TimestampMicros};
 
 use super::BackupError;
 use super::catalog::BackupCatalog;
-use super::format::{ArchivePage, ArchivedBatch, Generation, find_enqueued_at, get_enqueued_at};
+use super::format::{
+    ApiKeys, ArchivePage, ArchivedBatch, Generation, find_enqueued_at, get_enqueued_at,
+};
 
 fn build_fork_error(cause: String) -> BackupError {
     BackupError::Unusable(format!(
-        "{cause}: its history has forked; keep this directory, which holds the lost tasks, and \
+        "{cause}: its history has forked; keep this directory, which holds the lost changes, and \
          continue in a new one"
     ))
 }
 
-/// The last tasks of a directory. Read them before requesting the state that is compared with them.
+/// Whether the history of `state`, which a leader has confirmed, includes the task `uid` of `catalog`.
+/// It writes nothing, so it needs no lock on the directory.
+pub fn is_task_in_history(
+    catalog: &BackupCatalog,
+    state: &TaskState,
+    uid: TaskUid,
+    enqueued_at: TimestampMicros,
+) -> Result<bool, BackupError> {
+    Ok(match find_enqueued_at(state, uid) {
+        Some(actual) => actual == enqueued_at,
+        None => {
+            uid < state.next_task_uid()
+                && !contradicts_term_starts(state, uid, enqueued_at)
+                && !catalog.has_recorded_fork()?
+        }
+    })
+}
+
+/// Within one history, task uids and timestamps increase together.
+fn contradicts_term_starts(state: &TaskState, uid: TaskUid, enqueued_at: TimestampMicros) -> bool {
+    state.list_term_starts().any(|(start_uid, time)| start_uid.cmp(&uid) != time.cmp(&enqueued_at))
+}
+
+/// The last tasks and the API keys of a directory. Read them before requesting the state that is
+/// compared with them.
 pub struct LastTasks {
     catalog: BackupCatalog,
     tasks: Vec<(TaskUid, Option<TimestampMicros>)>,
+    api_keys: Option<ApiKeys>,
 }
 
 impl LastTasks {
@@ -32,16 +60,20 @@ impl LastTasks {
     pub fn from_generation(catalog: &BackupCatalog) -> Result<Self, BackupError> {
         let newest = catalog.find_newest_generation()?;
         let task = newest.and_then(|newest| Some((newest.last_task_uid?, newest.last_enqueued_at)));
-        Ok(Self { catalog: catalog.clone(), tasks: Vec::from_iter(task) })
+        Ok(Self {
+            catalog: catalog.clone(),
+            tasks: Vec::from_iter(task),
+            api_keys: catalog.read_api_keys()?,
+        })
     }
 
     /// Also reads the last task of the archive. A damaged archive must not prevent a new generation.
     pub fn from_directory(catalog: &BackupCatalog) -> Result<Self, BackupError> {
-        let Self { catalog, mut tasks } = Self::from_generation(catalog)?;
+        let Self { catalog, mut tasks, api_keys } = Self::from_generation(catalog)?;
         let batch = catalog.read_last_batch().ok().flatten();
         let task = batch.and_then(|mut batch| batch.tasks.pop());
         tasks.extend(task.map(|task| (task.replay.uid, get_enqueued_at(&task.replay))));
-        Ok(Self { catalog, tasks })
+        Ok(Self { catalog, tasks, api_keys })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -73,12 +105,30 @@ impl LastTasks {
         Ok(())
     }
 
-    /// Within one history, task uids and timestamps increase together.
+    /// Does not record a fork, which would mean that a task is lost. A higher revision is accepted even
+    /// from another history, because it replaces the directory's keys.
+    fn check_api_keys(&self, actual: &ApiKeys, is_stale: bool) -> Result<(), BackupError> {
+        let Some(expected) = &self.api_keys else { return Ok(()) };
+        let has_forked = match actual.revision.cmp(&expected.revision) {
+            Ordering::Less => {
+                !is_stale
+                    || expected
+                        .last_timestamp
+                        .is_some_and(|time| actual.last_timestamp > Some(time))
+            }
+            Ordering::Equal => actual.list_versions().ne(expected.list_versions()),
+            Ordering::Greater => false,
+        };
+        if has_forked {
+            return Err(build_fork_error("the cluster has lost a change of its API keys".into()));
+        }
+        Ok(())
+    }
+
     fn check_term_starts(&self, state: &TaskState) -> Result<(), BackupError> {
         for (uid, enqueued_at) in self.tasks.iter().filter_map(|(uid, time)| Some((*uid, (*time)?)))
         {
-            let mut starts = state.list_term_starts();
-            if starts.any(|(start_uid, time)| start_uid.cmp(&uid) != time.cmp(&enqueued_at)) {
+            if contradicts_term_starts(state, uid, enqueued_at) {
                 return self.reject_fork(format!("the cluster has reused task uid {uid}"));
             }
         }
@@ -91,6 +141,7 @@ impl LastTasks {
         let next_task_uid = (!is_stale).then(|| state.next_task_uid());
         self.check_tasks(next_task_uid, |uid| find_enqueued_at(state, uid))?;
         self.check_term_starts(state)?;
+        self.check_api_keys(&ApiKeys::from_state(state), is_stale)?;
         if !self.catalog.has_recorded_fork()? {
             return Ok(());
         }
@@ -118,7 +169,8 @@ impl LastTasks {
         self.check_tasks(page.next_task_uid, |uid| {
             let mut tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
             get_enqueued_at(&tasks.find(|task| task.replay.uid == uid)?.replay)
-        })
+        })?;
+        page.api_keys.iter().try_for_each(|keys| self.check_api_keys(keys, false))
     }
 }
 

@@ -101,11 +101,23 @@ impl Generation {
 pub struct ApiKeys {
     pub revision: u64,
     pub keys: Vec<ApiKey>,
+    /// The last timestamp of the task state that had them. Release 0.2.0 omits it.
+    #[serde(default)]
+    pub last_timestamp: Option<TimestampMicros>,
 }
 
 impl ApiKeys {
     pub fn from_state(state: &TaskState) -> Self {
-        Self { revision: state.api_key_revision(), keys: state.api_keys().cloned().collect() }
+        Self {
+            revision: state.api_key_revision(),
+            keys: state.api_keys().cloned().collect(),
+            last_timestamp: Some(state.last_timestamp()),
+        }
+    }
+
+    /// Returns the uid and `updated_at` of each key, which every release stores.
+    pub(super) fn list_versions(&self) -> impl Iterator<Item = (&str, TimestampMicros)> {
+        self.keys.iter().map(|key| (key.uid.as_str(), key.updated_at))
     }
 }
 
@@ -204,6 +216,9 @@ pub struct ArchivePage {
     pub location: Option<BackupLocation>,
     /// Present if they are newer than the client's.
     pub api_keys: Option<ApiKeys>,
+    /// Identifies the last change of the keys. Unlike a revision, it is not reused after a fork.
+    #[serde(default)]
+    pub api_key_change_id: Option<u128>,
     /// Every task that was acknowledged before this time is in these or in earlier batches.
     pub covered_until: Option<TimestampMicros>,
     pub has_more: bool,

@@ -29,7 +29,7 @@ use std::path::PathBuf;
 
 pub use catalog::{ArchiveWriter, BackupCatalog};
 pub use directory::{BackupDirectory, BackupFileWriter};
-pub use fork_check::LastTasks;
+pub use fork_check::{LastTasks, is_task_in_history};
 pub use format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
     CLIENT_VERSION_HEADER, Generation, MemberList, decode_record, encode_record,

@@ -339,6 +339,7 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
         previous_digest,
         finished_batch_count: Some(state.next_unfinished_batch_uid()),
         next_task_uid: Some(state.next_task_uid()),
+        api_key_change_id: state.get_api_key_change_id(),
         ..Default::default()
     };
     let (mut task_count, mut payload_bytes) = (0, 0);

@@ -221,6 +221,11 @@ impl TaskState {
         self.header.api_key_revision
     }
 
+    /// Returns the request id of the last key entry.
+    pub fn get_api_key_change_id(&self) -> Option<u128> {
+        self.header.recent_api_key_replies.back().map(|(request_id, _)| *request_id)
+    }
+
     pub fn has_created_default_keys(&self) -> bool {
         self.header.has_created_default_keys
     }

@@ -5,19 +5,23 @@
 
 use std::cell::RefCell;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline};
+use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline, is_task_in_history};
 use lockstep_index::{Engine, EngineOptions, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
+use lockstep_tasks::TaskState;
 use lockstep_types::{BatchUid, EngineError, TaskUid, WorkContext};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::backup::{COPY_UID_PREFIX, lock_for_reading, open_catalog};
+use super::backup::{
+    COPY_UID_PREFIX, RemoteCluster, fetch_current_state, is_transient, lock_for_reading,
+    open_catalog,
+};
 use super::later_tasks::{Continuation, LaterTasks};
 use super::tasks::{TaskRequest, TaskSubmitter};
 use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
@@ -255,10 +259,28 @@ impl IndexRestore<'_> {
     async fn has_last_task(&self, timeline: &Timeline) -> Result<bool> {
         let Some((uid, expected_micros)) = timeline.get_last_task() else { return Ok(true) };
         let Some(task) = find_resource(&self.submitter, &format!("/tasks/{uid}")).await? else {
-            return self.is_registered(uid).await;
+            let catalog = open_catalog(&self.options.backup_directory);
+            let state = self.fetch_task_state().await?;
+            return Ok(is_task_in_history(&catalog, &state, uid, expected_micros)?);
         };
         let text = task["enqueuedAt"].as_str().context("the task has no `enqueuedAt`")?;
         Ok(text.parse::<jiff::Timestamp>()?.as_microsecond() as u64 == expected_micros)
+    }
+
+    async fn fetch_task_state(&self) -> Result<TaskState> {
+        let (mut cluster, mut first_failure) = (RemoteCluster::new(self.client), None);
+        loop {
+            match fetch_current_state(&cluster).await {
+                Err(error)
+                    if is_transient(&error)
+                        && first_failure.get_or_insert_with(Instant::now).elapsed()
+                            < RETRY_TIMEOUT =>
+                {
+                    cluster.report_failure(&error).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     async fn is_registered(&self, uid: TaskUid) -> Result<bool> {

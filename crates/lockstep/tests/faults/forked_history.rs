@@ -17,7 +17,7 @@ use crate::undo_outcomes::{read_ids, take_backup, undo_tasks};
 const SHORT_RETENTION: [&str; 4] = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
 
 /// Runs one task for each id. Returns the uid of the last.
-async fn add_parts(cluster: &Cluster, node: usize, ids: std::ops::Range<u64>) -> Result<u64> {
+pub async fn add_parts(cluster: &Cluster, node: usize, ids: std::ops::Range<u64>) -> Result<u64> {
     let (client, mut uid) = (cluster.get_client(node), 0);
     for id in ids {
         uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(id..id + 1)).await?;
@@ -26,7 +26,7 @@ async fn add_parts(cluster: &Cluster, node: usize, ids: std::ops::Range<u64>) ->
 }
 
 /// An empty runtime directory is what a reboot leaves.
-fn clear_runtime_directory(cluster: &mut Cluster, node: usize) {
+pub fn clear_runtime_directory(cluster: &mut Cluster, node: usize) {
     let path = cluster.get_scratch_directory().join(format!("run-{node}"));
     cluster.add_arguments(node, &["--runtime-dir", &path.to_string_lossy()]);
 }
@@ -69,7 +69,7 @@ async fn backup_commands_refuse_a_directory_of_the_lost_history() -> Result<()> 
     Ok(())
 }
 
-async fn assert_fork_error(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
+pub async fn assert_fork_error(cluster: &Cluster, arguments: &[&str]) -> Result<()> {
     let result = timeout(Duration::from_secs(30), cluster.run_command(arguments)).await;
     let error = result.context("the follower accepts the fork")?.unwrap_err();
     ensure!(error.to_string().contains("history has forked"), "{error}");

@@ -10,6 +10,7 @@ mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
 mod failing_start;
+mod forked_backups;
 mod forked_history;
 mod interrupted_recovery;
 mod interrupted_uploads;

@@ -5,10 +5,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, Generation, LastTasks,
-    MemberList,
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks, MemberList,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -16,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::RemoteCluster;
-use super::{BackupWriter, COPY_UID_PREFIX, download_task_state, is_transient};
+use super::{BackupWriter, COPY_UID_PREFIX, fetch_current_state, is_transient};
 use crate::client::Client;
 use crate::signal::listen_for_termination;
 
@@ -39,6 +38,7 @@ pub(super) async fn follow_cluster(
         archive,
         pin_id: None,
         membership: None,
+        api_key_change_id: None,
         renewed_at: Instant::now(),
         range_start,
         initial_range_start,
@@ -105,6 +105,8 @@ struct Follower<'a> {
     pin_id: Option<u64>,
     /// The last that this run has written.
     membership: Option<MemberList>,
+    /// That of the last page with API keys.
+    api_key_change_id: Option<u128>,
     renewed_at: Instant,
     range_start: watch::Sender<Option<BatchUid>>,
     /// The lower bound of `range_start`, from the archive that earlier runs have written.
@@ -124,7 +126,11 @@ impl Follower<'_> {
                         sleep(POLL_INTERVAL).await;
                     }
                 }
-                Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
+                Err(error) if is_transient(&error) => {
+                    // A fork follows an outage, and release 0.2.0 sends no `api_key_change_id`.
+                    api_key_revision = None;
+                    cluster.report_failure(&error).await;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -195,6 +201,10 @@ impl Follower<'_> {
         if let Some(keys) = &page.api_keys {
             catalog.write_api_keys(keys)?;
             *api_key_revision = Some(keys.revision);
+            self.api_key_change_id = page.api_key_change_id;
+        } else if page.api_key_change_id != self.api_key_change_id {
+            // A fork has changed the keys without raising their revision. The next page has them.
+            *api_key_revision = None;
         }
         let _guard = self.writer.files_lock.lock().await;
         let tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
@@ -239,12 +249,7 @@ async fn check_task_history(catalog: &BackupCatalog, cluster: &RemoteCluster<'_>
     if last_tasks.is_empty() {
         return Ok(());
     }
-    let manifest = cluster.open_backup().await?;
-    let task_state = download_task_state(cluster, &manifest).await;
-    cluster.close_backup(&manifest.location).await;
-    ensure!(!manifest.is_stale, "the node reaches no leader");
-    let (_, state) = Generation::new(manifest, &task_state?)?;
-    Ok(last_tasks.check_state(&state, false)?)
+    Ok(last_tasks.check_state(&fetch_current_state(cluster).await?, false)?)
 }
 
 fn has_restoring_swap(batch: &ArchivedBatch) -> bool {

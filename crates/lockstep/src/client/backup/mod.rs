@@ -15,6 +15,7 @@ use lockstep_cluster::backup::{
     BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation, LastTasks,
 };
 use lockstep_runtime::system::SystemDisk;
+use lockstep_tasks::TaskState;
 pub use remote::RemoteCluster;
 use serde_json::json;
 use tokio::sync::Mutex;
@@ -85,6 +86,15 @@ async fn download_task_state(
     let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
     cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
     Ok(task_state)
+}
+
+/// Returns a task state with everything that was acknowledged before the call.
+pub async fn fetch_current_state(cluster: &RemoteCluster<'_>) -> Result<TaskState> {
+    let manifest = cluster.open_backup().await?;
+    let task_state = download_task_state(cluster, &manifest).await;
+    cluster.close_backup(&manifest.location).await;
+    ensure!(!manifest.is_stale, "the node reaches no leader");
+    Ok(Generation::new(manifest, &task_state?)?.1)
 }
 
 struct BackupWriter {
