@@ -6,7 +6,7 @@
 
 **Cause.** The floor counted the matched value as fixed since version 2.
 
-**Fix.** A dotted key with a newer parent counts as changeable by every older write. Such a write is outdated if it [leaves the matched state](bug-repeated-flat-column-below-filter.md), and fails its task otherwise.
+**Fix.** A dotted key with a newer parent counts as changeable by every older write. Such a write is outdated if it [leaves the matched state](bug-repeated-flat-column-below-filter.md), and fails its task otherwise. Seed 48808 showed the same for a key that a newer object has removed.
 
 **Test.** `a_late_replacement_removes_a_matched_dotted_key_with_its_object`.
 

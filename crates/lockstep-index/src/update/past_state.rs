@@ -244,6 +244,10 @@ impl<'a> Timeline<'a, '_> {
                 return self.history.find_previous_write(interval, version);
             }
             let scalar = find_scalar(key, &interval.value, path);
+            if scalar.is_none() && !interval.value.is_object() {
+                // A parent beside the dotted key may be newer than it.
+                break;
+            }
             let is_changed = intervals.peek().is_none_or(|previous| {
                 !matches!(previous.value, PastValue::Unknown | PastValue::OneOf(_))
                     && find_scalar(key, &previous.value, path) != scalar

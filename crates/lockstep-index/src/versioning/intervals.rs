@@ -40,7 +40,7 @@ impl PastValue {
     }
 
     /// Whether every candidate is an object.
-    pub(super) fn is_object(&self) -> bool {
+    pub fn is_object(&self) -> bool {
         let is_object = |value: &Option<&str>| value.is_some_and(|it| it.starts_with('{'));
         self.list_candidates().is_some_and(|values| values.iter().all(is_object))
     }
