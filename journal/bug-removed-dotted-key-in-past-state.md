@@ -6,7 +6,7 @@
 
 **Cause.** The replay discarded the past values of `p`, but not those of `p.b`. Within one payload, a removed key also regained its past values when a later row created it again.
 
-**Fix.** The undone dotted keys below a changed parent lose their past values, and a new field starts without any.
+**Fix.** The undone dotted keys below a changed parent lose their past values, and a new field starts without any. Seed 54301 showed the same for the dotted key of a late `POST` below an object.
 
 **Test.** `a_late_filter_reads_no_dotted_key_that_an_object_has_removed`.
 

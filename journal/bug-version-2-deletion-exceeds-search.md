@@ -16,3 +16,7 @@ differ. It answers 400 if the task would select a document that the search exclu
 documents of writes that are still queued are deleted by the rules of 0.2.0.
 
 **Rejected.** Refusing by the form of the filter would refuse every `CONTAINS` and element condition.
+
+**Open.** `cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes` is expected to fail. Waiting
+before the submission would let later writes pass the deletion. The write has to hold its position, as an undo does
+with `Intent::Hold`, until the node has applied the earlier tasks of the index and checked the filter.

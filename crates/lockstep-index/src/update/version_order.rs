@@ -25,7 +25,7 @@ use crate::versioning::{
     FeedFloor, FloorCondition, History, OmittedNames, PastValue, SelectionKind, Stamp, WriteScope,
     WriteVersion, create_past_value,
 };
-use crate::{RawField, Settings, iterate_fields, iterate_parent_paths};
+use crate::{RawField, Settings, get_top_level_name, iterate_fields, iterate_parent_paths};
 
 /// The late rows of one id in a payload may read this many stored fields in total.
 const MAX_VISITED_FIELD_COUNT: usize = 1 << 22;
@@ -300,7 +300,13 @@ impl<'a> VersionedDocument<'a> {
             let value = values.get(key).map_or(PastValue::Absent, |value| {
                 create_past_value(&rules.schema.settings, RawField { key, value })
             });
-            if history.values.contains_key(key)
+            let base = || self.dotted_writes.get(get_top_level_name(key)).and_then(|log| log.base);
+            if key.contains('.') && value != PastValue::Absent && base() > Some(version) {
+                // A newer object has removed this value before `current`.
+                if has_recorded_values(&rules.schema.settings, key) {
+                    history.forget_values(key, current);
+                }
+            } else if history.values.contains_key(key)
                 || value != PastValue::Absent && has_recorded_values(&rules.schema.settings, key)
             {
                 history.record_late_value(key, (version, value), WriteScope::Document, current);

@@ -55,10 +55,14 @@ async fn cluster_version_2_refuses_a_deletion_of_documents_that_a_search_exclude
     cluster.verify_convergence().await
 }
 
+/// A known issue: see `journal/bug-version-2-deletion-exceeds-search.md`.
 #[tokio::test]
 #[should_panic(expected = "left: (202, ")]
-async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes() -> Result<()>
-{
+async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes() {
+    delete_behind_queued_feed().await.unwrap();
+}
+
+async fn delete_behind_queued_feed() -> Result<()> {
     let (mut cluster, client) = start_cluster(1, &["--max-cluster-version", "2"]).await?;
     let settings = json!({"filterableAttributes": ["offers.ended"]});
     client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
@@ -66,13 +70,15 @@ async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_wri
     let rows = (1..5000)
         .map(|id| json!({"id": id, "name": format!("pad {id}"), "offers": [{"shop": "north"}]}));
     let feed = Value::from_iter(rows.chain([json!({"id": 0, "offers": [{"ended": true}]})]));
-    for (deletion_path, body) in [
+    let deletions = [
         (format!("{path}/delete"), json!({"filter": filter})),
         (
             format!("{path}?deleteMissing=true&maxDeletedFraction=1&filter={filter}"),
             json!([{"id": 0}]),
         ),
-    ] {
+    ];
+    // In a single round, the node may apply the feed before the deletion arrives.
+    for (deletion_path, body) in deletions.into_iter().cycle().take(10) {
         client.run_task(Method::DELETE, path, &json!({})).await?;
         let is_registered = Cell::new(false);
         let upload = async {

@@ -212,7 +212,7 @@ fn generate_price_write(random: &mut StdRng, index: usize) -> String {
 
 #[test]
 fn price_updates_and_filters_give_the_result_of_version_order() {
-    let seeds = (0..read_seed_count() * 4).chain([12399, 48097, 48808]);
+    let seeds = (0..read_seed_count() * 4).chain([12399, 48097, 48808, 54301]);
     assert!(check_generated_writes(seeds, 7, 7, true, generate_price_write) < 0.15);
 }
 
