@@ -203,14 +203,21 @@ impl ReserveWorkers {
         let thread_count = resolve_thread_count(thread_count);
         let threads =
             PoolThreads { priority: Priority::Normal, ..PoolThreads::for_saturation(thread_count) };
-        let nice_count = if has_spare_cpu_time() { thread_count - threads.count } else { 0 };
+        let nice_count = thread_count - threads.count;
         let reserve = Some((self, nice_count + thread_count));
-        let result = build_pool(name, threads, reserve, self.clocks.clone())?.install(|| {
-            self.spawn_workers(name, nice_count, Priority::Nice);
-            job()
+        let (mut result, (sender, receiver)) = (None, mpsc::channel());
+        // Neither the job nor its result waits for the probe, which times out under saturation.
+        build_pool(name, threads, reserve, self.clocks.clone())?.in_place_scope(|scope| {
+            scope.spawn(|_| {
+                result = Some(job());
+                sender.send(false).unwrap_or_default();
+            });
+            if nice_count > 0 && probe_spare_time(sender.clone(), &receiver) {
+                self.spawn_workers(name, nice_count, Priority::Nice);
+            }
         });
         self.workers.lock().clear();
-        Ok(result)
+        Ok(result.expect("the scope has waited for the job"))
     }
 
     /// Starts the workers at the priority of the calling thread.
@@ -232,7 +239,12 @@ impl ReserveWorkers {
 /// Returns `false` no earlier than after `PROBE_TIMEOUT`.
 pub(crate) fn has_spare_cpu_time() -> bool {
     let (sender, receiver) = mpsc::channel();
-    let (probe_sender, deadline) = (sender.clone(), Instant::now() + PROBE_TIMEOUT);
+    probe_spare_time(sender.clone(), &receiver)
+}
+
+/// Like `has_spare_cpu_time`, but another sender of the channel can cancel it by sending `false`.
+fn probe_spare_time(sender: mpsc::Sender<bool>, receiver: &mpsc::Receiver<bool>) -> bool {
+    let deadline = Instant::now() + PROBE_TIMEOUT;
     let probe = thread::Builder::new().name("index-probe".to_owned()).spawn(move || {
         // Without an idle class, waiting for spare time gains nothing.
         if enter_idle_class().is_ok() {
@@ -240,12 +252,12 @@ pub(crate) fn has_spare_cpu_time() -> bool {
                 deadline.checked_duration_since(Instant::now())?;
             }
         }
-        probe_sender.send(()).ok()
+        sender.send(true).ok()
     });
     if let Err(error) = probe {
         tracing::debug!(%error, "cannot probe for spare CPU time");
     }
-    receiver.recv_timeout(PROBE_TIMEOUT).is_ok()
+    receiver.recv_timeout(PROBE_TIMEOUT).unwrap_or(false)
 }
 
 fn raise_nice_value() -> io::Result<()> {
@@ -300,6 +312,17 @@ mod tests {
         };
         let priority = ReserveWorkers::default().run_job("test", 8, get_priority).unwrap();
         assert_eq!(priority, get_priority());
+    }
+
+    /// A probe takes at least `PROBE_CPU_TIME`, and `PROBE_TIMEOUT` if the machine is saturated.
+    #[test]
+    fn preparation_does_not_wait_for_a_probe() {
+        let is_faster_than_probe = |_| {
+            let start = Instant::now();
+            ReserveWorkers::default().run_job("test", 2, || ()).unwrap();
+            start.elapsed() < PROBE_CPU_TIME
+        };
+        assert!((0..1000).any(is_faster_than_probe));
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod messages;
 mod order;
 mod pause;
 mod registrar;
+mod shared_poll;
 mod staging_monitor;
 mod submitter;
 mod submitter_monitor;
@@ -28,11 +29,17 @@ use crate::node_context::NodeContext;
 
 pub(crate) fn start_writer(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Arc<Writer> {
     let registrar = Registrar::new(node.config.clone(), &node.replica);
-    let writer =
-        Arc::new(Writer { node: node.clone(), registrar, stalled_uploads: Default::default() });
+    let writer = Arc::new(Writer {
+        node: node.clone(),
+        registrar,
+        shared_poll: Default::default(),
+        stalled_uploads: Default::default(),
+    });
     node.leader_calls.register_service::<submitter::SubmitTask>(&writer);
+    node.leader_calls.register_service::<shared_poll::PollWrites>(&writer);
     node.leader_calls.register_service::<commands::SubmitCommand>(node);
     node.leader_calls.register_service::<commands::FailTaskWithKey>(node);
     tasks.spawn_with(&writer, async |writer| writer.registrar.run().await);
+    tasks.spawn_with(&writer, async |writer| writer.shared_poll.run_polls(&writer).await);
     writer
 }

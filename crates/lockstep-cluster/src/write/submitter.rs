@@ -30,6 +30,7 @@ use super::messages::{
     get_poll_interval,
 };
 use super::registrar::Registrar;
+use super::shared_poll::{SharedPoll, Subscription};
 use super::staging_monitor::{StagingMonitor, StalledUploads};
 use super::submitter_monitor::generate_request_id;
 use crate::clock::BootTimestamp;
@@ -327,6 +328,7 @@ impl SubmitTask {
     /// Repeats the submission for as long as the leader answers `Queued`.
     async fn wait_for_decision(&mut self, writer: &Arc<Writer>) -> Result<WriteStatus, ApiError> {
         let (node, mut is_heartbeat) = (&writer.node, false);
+        let mut subscription = Subscription::default();
         loop {
             let is_queued = self.submission.is_queued;
             let is_generated = self.submission.record.idempotency_key.is_generated;
@@ -345,8 +347,22 @@ impl SubmitTask {
                 true => attempt.await,
                 false => self.await_attempt_and_sample(writer, attempt).await,
             };
+            if !matches!(result, Ok(WriteStatus::Queued)) {
+                // The request id may change.
+                subscription = Subscription::default();
+            }
             match result {
-                Ok(WriteStatus::Queued) => (self.submission.is_queued, is_heartbeat) = (true, true),
+                Ok(WriteStatus::Queued) => {
+                    (self.submission.is_queued, is_heartbeat) = (true, true);
+                    if is_queued
+                        && self.submission.intent == Intent::Register
+                        && writer.orders_by_arrival()
+                    {
+                        let id = self.submission.request_id;
+                        let wait = writer.shared_poll.wait_for_heartbeat(id, &mut subscription);
+                        wait.await.map_err(|error| build_unknown_outcome_error(&error))?;
+                    }
+                }
                 Ok(WriteStatus::Duplicate(request_id)) => {
                     // The position is that of the original request.
                     (self.submission.request_id, self.last_byte_at) = (request_id, None);
@@ -443,6 +459,7 @@ impl Drop for Reservation<'_> {
 pub(crate) struct Writer {
     pub node: Arc<NodeContext>,
     pub(super) registrar: Registrar,
+    pub(super) shared_poll: SharedPoll,
     pub(super) stalled_uploads: StalledUploads,
 }
 

@@ -18,6 +18,7 @@ mod new_cluster;
 mod payload_fetch;
 mod preparations;
 mod queue_order;
+mod queue_polls;
 mod queue_refusals;
 mod replica;
 mod staleness;

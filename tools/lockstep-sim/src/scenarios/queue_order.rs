@@ -387,11 +387,13 @@ fn pipelined_request_does_not_postdate_a_write_across_two_stalls() {
 }
 
 /// The earlier write cannot pass the held one, which has no arrival time.
-#[test]
-fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
+fn assert_new_leader_refuses_an_inverted_write<const IS_TRUNCATED: bool>() {
     run_scenario(|simulation, _, _| {
-        // Only the budget truncates a task that a queued write pins.
-        simulation.restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
+        if IS_TRUNCATED {
+            // Only the budget truncates a task that a queued write pins.
+            simulation
+                .restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
+        }
         let leader = simulation.find_leader().unwrap();
         let followers = Vec::from_iter((0..HOST_COUNT).filter(|index| *index != leader));
         simulation.send_compressed_feed(followers[0], LEASE_DURATION, true);
@@ -405,11 +407,27 @@ fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
         let held = simulation.hold_deletion(followers[3]);
         assert_eq!(simulation.wait_for_uid(&later), Ok(3));
         simulation.wait_until(|simulation| simulation.is_finished(leader, 3));
-        simulation.wait_for_truncation();
+        if IS_TRUNCATED {
+            simulation.wait_for_truncation();
+        } else {
+            simulation.run_for_millis(30_000);
+            let floor = simulation.get_node(leader).read_state(|state| state.retention().floor);
+            assert!(floor.is_none_or(|floor| floor.task_uid < 3), "the pinned task is truncated");
+        }
         simulation.change_leader(leader, followers[1]);
         drop(held);
         assert_eq!(simulation.wait_for_uid(&earlier), Err(ErrorCode::NoQuorum));
     });
+}
+
+#[test]
+fn new_leader_refuses_a_queued_write_that_follows_a_truncated_later_write() {
+    assert_new_leader_refuses_an_inverted_write::<true>();
+}
+
+#[test]
+fn new_leader_refuses_a_queued_write_that_follows_a_retained_later_write() {
+    assert_new_leader_refuses_an_inverted_write::<false>();
 }
 
 #[test]

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_tasks::{Command, PayloadStatus, TaskState};
+use lockstep_tasks::{Command, PayloadStatus, RequestId, TaskState};
 use lockstep_types::{ErrorCode, PayloadId, TimestampMicros};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::session::Session;
+use self::session::{PendingPoll, Session};
 use super::arrival_time::ARRIVAL_ORDER_VERSION;
 use super::entry::{Arrival, Outcome};
 use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
@@ -66,11 +66,14 @@ pub(crate) struct Registrar {
     submitters: SubmitterMonitor,
     sender: mpsc::UnboundedSender<Arrival>,
     receiver: Mutex<mpsc::UnboundedReceiver<Arrival>>,
+    poll_sender: mpsc::UnboundedSender<PendingPoll>,
+    poll_receiver: Mutex<mpsc::UnboundedReceiver<PendingPoll>>,
 }
 
 impl Registrar {
     pub fn new(config: Arc<ClusterConfig>, replica: &ReplicaComponents) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
+        let (poll_sender, poll_receiver) = mpsc::unbounded_channel();
         Self {
             config,
             context: replica.context.clone(),
@@ -80,6 +83,8 @@ impl Registrar {
             submitters: SubmitterMonitor::default(),
             sender,
             receiver: Mutex::new(receiver),
+            poll_sender,
+            poll_receiver: Mutex::new(poll_receiver),
         }
     }
 
@@ -198,6 +203,19 @@ impl Registrar {
             Ok(None) => outcome,
             Ok(Some(task)) => Ok(WriteStatus::Registered(task)),
             Err(error) => Ok(WriteStatus::Rejected(error)),
+        }
+    }
+
+    /// Runs one attempt of a `PollWrites`.
+    pub(super) async fn handle_poll(
+        &self,
+        request_ids: BTreeSet<RequestId>,
+    ) -> Result<BTreeSet<RequestId>, AttemptError> {
+        let (responder, response) = oneshot::channel();
+        drop(self.poll_sender.send(PendingPoll { request_ids, responder }));
+        match timeout(get_poll_interval(&self.config), response).await {
+            Ok(released_ids) => released_ids.map_err(|_| AttemptError::NotLeader),
+            Err(_) => Ok(BTreeSet::new()),
         }
     }
 

@@ -5,11 +5,12 @@
 
 mod arrival_delays;
 mod estimates;
+mod polls;
 mod position;
 mod schedule;
 mod slow_submitters;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use self::arrival_delays::ArrivalDelays;
 use self::estimates::PendingChanges;
+pub(super) use self::polls::PendingPoll;
 use self::position::RecentTasks;
 use self::slow_submitters::SubmitterDelays;
 use super::{PayloadIds, Registrar};
@@ -82,6 +84,9 @@ pub(super) struct Session<'a> {
     refusals: VecDeque<(RequestId, ApiError)>,
     /// The same for unlisted writes whose submitter had yet to confirm them.
     unlisted_refusals: VecDeque<(RequestId, ApiError)>,
+    polls: Vec<PendingPoll>,
+    /// The writes whose outcome was applied since `polls` were last answered.
+    decided_ids: BTreeSet<RequestId>,
     recent_tasks: RecentTasks,
     pending_changes: PendingChanges,
     arrival_delays: ArrivalDelays,
@@ -109,6 +114,8 @@ impl<'a> Session<'a> {
             proposals: FuturesOrdered::new(),
             refusals: VecDeque::new(),
             unlisted_refusals: VecDeque::new(),
+            polls: Vec::new(),
+            decided_ids: BTreeSet::new(),
             recent_tasks: RecentTasks::new(&registrar.context),
             pending_changes: PendingChanges::default(),
             arrival_delays: ArrivalDelays::new(),
@@ -126,6 +133,7 @@ impl<'a> Session<'a> {
         mut self,
         arrivals: &mut UnboundedReceiver<Arrival>,
     ) -> Result<(), ConsensusError> {
+        let mut polls = self.registrar.poll_receiver.lock().await;
         loop {
             let delay = self.schedule_writes();
             self.append_commands().await?;
@@ -139,6 +147,7 @@ impl<'a> Session<'a> {
                 }
                 Some(result) = self.jobs.next() => self.handle_job_result(result),
                 Some(arrival) = arrivals.recv() => self.handle_arrival(arrival),
+                Some(poll) = polls.recv() => self.handle_poll(poll),
                 () = sleep(delay) => {}
             }
             while let Some(Some((proposal, result))) = self.proposals.next().now_or_never() {
@@ -150,6 +159,10 @@ impl<'a> Session<'a> {
             while let Ok(arrival) = arrivals.try_recv() {
                 self.handle_arrival(arrival);
             }
+            while let Ok(poll) = polls.try_recv() {
+                self.handle_poll(poll);
+            }
+            self.answer_polls();
         }
     }
 
@@ -353,6 +366,7 @@ impl<'a> Session<'a> {
         if let WriteStatus::Rejected(error) = &status {
             self.record_refusal(id, error.clone());
         }
+        self.decided_ids.insert(id);
         self.entries.remove(offset).work.send_outcome(&Ok(status));
     }
 

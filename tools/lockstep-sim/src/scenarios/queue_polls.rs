@@ -1,0 +1,76 @@
+//! A node with many queued writes sends one heartbeat for all of them.
+
+use lockstep_types::ErrorCode;
+
+use super::client_operations::{Response, SMALL_BYTES, create_request};
+use super::{LEASE_DURATION, list_links, run_scenario};
+use crate::simulation::Simulation;
+
+const WRITE_COUNT: usize = 200;
+
+impl Simulation {
+    /// Sends conflicting writes to the host `index`, which wait behind the one queued write.
+    fn queue_many_writes(&mut self, index: usize) -> Vec<Response> {
+        let writes = Vec::from_iter((0..WRITE_COUNT).map(|_| {
+            self.run_for_millis(10);
+            self.send_request(index, create_request(), 1, SMALL_BYTES)
+        }));
+        self.wait_for_queue_length(index, WRITE_COUNT + 1);
+        self.run_for_millis(2000);
+        writes
+    }
+
+    fn measure_messages_per_second(&mut self) -> u64 {
+        let initial_count = self.router.lock().message_count;
+        self.run_for_millis(5000);
+        (self.router.lock().message_count - initial_count) / 5
+    }
+}
+
+#[test]
+fn message_rate_does_not_grow_with_the_write_queue() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        let idle_rate = simulation.measure_messages_per_second();
+        let writes = simulation.queue_many_writes(followers[1]);
+        for (source, target) in [(leader, followers[2]), (followers[2], followers[1])] {
+            let rate = simulation.measure_messages_per_second();
+            assert!(rate < idle_rate + 100, "{rate} messages a second, against {idle_rate}");
+            simulation.change_leader(source, target);
+            simulation.run_for_millis(10_000);
+        }
+        drop(held);
+        for (uid, write) in (1..).zip(&writes) {
+            assert_eq!(simulation.wait_for_uid(write), Ok(uid));
+        }
+    });
+}
+
+#[test]
+fn many_queued_writes_outlast_a_crash_of_the_leader() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(followers[0]);
+        let writes = simulation.queue_many_writes(followers[1]);
+        simulation.crash_host(leader);
+        simulation.run_for_millis(10_000);
+        drop(held);
+        for (uid, write) in (1..).zip(&writes) {
+            assert_eq!(simulation.wait_for_uid(write), Ok(uid));
+        }
+    });
+}
+
+#[test]
+fn many_queued_writes_of_a_partitioned_node_time_out() {
+    run_scenario(|simulation, leader, followers| {
+        let _held = simulation.hold_deletion(followers[0]);
+        let writes = simulation.queue_many_writes(followers[1]);
+        simulation.router.lock().blocked_links.extend(list_links(followers[1]));
+        let partitioned_at = simulation.now;
+        assert!(simulation.wait_for_queue_length(leader, 1) < LEASE_DURATION * 3 / 2);
+        for write in &writes {
+            assert_eq!(simulation.wait_for_uid(write), Err(ErrorCode::WriteOutcomeUnknown));
+        }
+        assert!(simulation.now - partitioned_at < simulation.base_config.write_timeout * 3 / 2);
+    });
+}
