@@ -389,11 +389,10 @@ fn pipelined_request_does_not_postdate_a_write_across_two_stalls() {
 /// The earlier write cannot pass the held one, which has no arrival time.
 fn assert_new_leader_refuses_an_inverted_write<const IS_TRUNCATED: bool>() {
     run_scenario(|simulation, _, _| {
-        if IS_TRUNCATED {
-            // Only the budget truncates a task that a queued write pins.
-            simulation
-                .restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
-        }
+        // Only the budget truncates a task that a queued write pins.
+        simulation.restart_with_config(|config| {
+            config.replica.retention_budget_bytes = IS_TRUNCATED.then_some(0)
+        });
         let leader = simulation.find_leader().unwrap();
         let followers = Vec::from_iter((0..HOST_COUNT).filter(|index| *index != leader));
         simulation.send_compressed_feed(followers[0], LEASE_DURATION, true);

@@ -1,5 +1,8 @@
-//! A node with many queued writes sends one heartbeat for all of them.
+//! A long write queue adds no work while it waits.
 
+use std::time::Duration;
+
+use lockstep_tasks::MAX_QUEUED_WRITE_COUNT;
 use lockstep_types::ErrorCode;
 
 use super::client_operations::{Response, SMALL_BYTES, create_request};
@@ -72,5 +75,28 @@ fn many_queued_writes_of_a_partitioned_node_time_out() {
             assert_eq!(simulation.wait_for_uid(write), Err(ErrorCode::WriteOutcomeUnknown));
         }
         assert!(simulation.now - partitioned_at < simulation.base_config.write_timeout * 3 / 2);
+    });
+}
+
+#[test]
+fn full_queue_stores_no_payload_of_a_refused_write() {
+    run_scenario(|simulation, leader, _| {
+        let _held = simulation.hold_deletion(leader);
+        for _ in 1..MAX_QUEUED_WRITE_COUNT {
+            simulation.run_for_millis(2);
+            simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        }
+        simulation.wait_for_queue_length(leader, MAX_QUEUED_WRITE_COUNT);
+        simulation.run_for_millis(5000);
+        let get_last_payload = |simulation: &Simulation| {
+            simulation.get_node(leader).payloads().list_payloads().into_iter().max()
+        };
+        let last_payload = get_last_payload(simulation);
+        // A delayed write waits for earlier ones before it is listed or refused.
+        let mut request = create_request();
+        request.client.request_age = Duration::from_millis(500);
+        let result = simulation.run_request(leader, request, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::TooManyRequests));
+        assert_eq!(get_last_payload(simulation), last_payload);
     });
 }

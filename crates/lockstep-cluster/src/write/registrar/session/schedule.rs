@@ -34,6 +34,8 @@ const MAX_WRITE_SET_READ_COUNT: usize = 16;
 struct JobAllowance {
     store_count: usize,
     read_count: usize,
+    /// The free positions in the logged queue.
+    listing_count: usize,
 }
 
 impl JobAllowance {
@@ -45,7 +47,9 @@ impl JobAllowance {
         });
         let read_count =
             count_entries(|entry| matches!(entry.position.write_set, WriteSetState::Reading));
+        let listed_count = count_entries(|entry| entry.work.listing != Listing::Unlisted);
         Self {
+            listing_count: MAX_QUEUED_WRITE_COUNT.saturating_sub(listed_count),
             store_count: MAX_LISTED_STORE_COUNT.saturating_sub(store_count),
             read_count: MAX_WRITE_SET_READ_COUNT.saturating_sub(read_count),
         }
@@ -64,8 +68,6 @@ impl<'a> Session<'a> {
         let decisions = self.propose_ready_writes(timestamp, is_throttled);
         let mut allowance = JobAllowance::new(&self.entries);
         let mut refusals = Vec::new();
-        let mut listed_count =
-            self.entries.iter().filter(|entry| entry.work.listing != Listing::Unlisted).count();
         for (offset, decision) in decisions.into_iter().enumerate() {
             let Entry { position, work } = &self.entries[offset];
             if position.is_proposed || work.listing == Listing::Closing {
@@ -75,7 +77,7 @@ impl<'a> Session<'a> {
                 && !decision.is_deferred
                 && (position.is_slow || decision.is_blocked)
             {
-                if listed_count >= MAX_QUEUED_WRITE_COUNT {
+                if allowance.listing_count == 0 {
                     refusals.push((offset, build_queue_full_error()));
                     continue;
                 }
@@ -85,7 +87,8 @@ impl<'a> Session<'a> {
                 let write = work
                     .build_queued_write(queued_at, first_uid)
                     .expect("it arrived in this session");
-                (work.listing, listed_count) = (Listing::Proposed, listed_count + 1);
+                work.listing = Listing::Proposed;
+                allowance.listing_count -= 1;
                 work.listed_at = Some(context.get_time());
                 work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
                 self.commands
@@ -190,7 +193,11 @@ impl<'a> Session<'a> {
             self.start_inversion_check(offset);
         }
         let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
+        let needs_listing =
+            !is_listed && (decision.is_blocked || self.entries[offset].position.is_slow);
         match self.entries[offset].work.stage {
+            // It is deferred, and will be refused unless a position becomes free.
+            Stage::Unstored(_) if needs_listing && allowance.listing_count == 0 => {}
             Stage::Unstored(_) if is_listed && allowance.store_count == 0 => {}
             Stage::Unstored(start_at) if start_at <= Instant::now() => {
                 allowance.store_count -= usize::from(is_listed);
