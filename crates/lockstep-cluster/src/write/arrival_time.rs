@@ -34,6 +34,9 @@ pub(super) struct ArrivalStamp {
     /// Whether the submitter has measured different clock rates.
     #[serde(default)]
     pub has_drift: bool,
+    /// Whether the write was confirmed under the leader that listed it, with a valid stamp.
+    #[serde(default)]
+    pub is_listing_confirmed: bool,
     /// Set for a retry that has joined a queued write. The other fields describe the retry.
     pub retry_delay: Option<RetryDelay>,
 }

@@ -1,8 +1,8 @@
 //! The side of a write that runs on the node which received it.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -133,6 +133,12 @@ pub(super) struct SubmitTask {
     /// As in [`ArrivalStamp`].
     #[serde(skip)]
     retry_delay: Option<RetryDelay>,
+    /// As in [`ArrivalStamp`].
+    #[serde(skip)]
+    is_listing_confirmed: bool,
+    /// The term of the first attempt with this request id.
+    #[serde(skip)]
+    first_term: Arc<OnceLock<u64>>,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     #[serde(skip)]
     first_attempt: Arc<Mutex<Option<(u64, BootTimestamp)>>>,
@@ -151,6 +157,7 @@ impl LeaderRequest for SubmitTask {
     const LANE: Lane = Lane::Payload;
 
     fn begin_attempt(&mut self, writer: &Writer, view: &ClusterView) {
+        self.first_term.get_or_init(|| view.term);
         let mut first_attempt = self.first_attempt.lock();
         let now = writer.node.replica.context.clock.estimate_leader_time(view);
         first_attempt.take_if(|(term, time)| {
@@ -170,6 +177,7 @@ impl LeaderRequest for SubmitTask {
             was_reserved: self.was_reserved,
             max_age_error: self.max_age_error,
             has_drift: clock.has_drift(view, time),
+            is_listing_confirmed: self.is_listing_confirmed && self.retry_delay.is_none(),
             retry_delay: self.retry_delay,
         });
         if let Some(ArrivalStamp { has_drift: false, sent_at: Some(time), .. }) =
@@ -249,6 +257,8 @@ impl SubmitTask {
             was_reserved: false,
             max_age_error: Duration::ZERO,
             retry_delay: None,
+            is_listing_confirmed: false,
+            first_term: Arc::default(),
             first_attempt: Arc::default(),
             equal_rate_process_id: Arc::default(),
             positioning_attempt_count: Arc::default(),
@@ -283,6 +293,16 @@ impl SubmitTask {
         self.last_byte_at.is_some_and(|time| context.clock.has_drift(&view, time))
             && (context.clock.estimate_leader_time(&view))
                 .is_some_and(|time| *self.equal_rate_process_id.lock() == Some(time.process_id))
+    }
+
+    /// Whether all attempts went to the current leader, and no sample has refuted their stamps.
+    fn has_only_valid_stamps(&self, writer: &Writer) -> bool {
+        let context = &writer.node.replica.context;
+        let view = context.consensus.get_view();
+        let has_drift = self.last_byte_at.is_none_or(|time| context.clock.has_drift(&view, time));
+        view.leader_id.is_some()
+            && self.first_term.get() == Some(&view.term)
+            && (!has_drift || self.equal_rate_process_id.lock().is_none())
     }
 
     /// Whether an unlisted write that the leader has refused with `error` can take a new position. A
@@ -338,7 +358,10 @@ impl SubmitTask {
                 drop(Reservation { writer, task: Some(self.clone()) });
                 return Err(build_abandoned_error());
             }
-            self.submission.is_confirmed |= is_queued && !self.is_abandoned(writer);
+            if is_queued && !self.submission.is_confirmed && !self.is_abandoned(writer) {
+                self.submission.is_confirmed = true;
+                self.is_listing_confirmed = self.has_only_valid_stamps(writer);
+            }
             let mut request = self.clone();
             request.submission.is_heartbeat = is_heartbeat;
             request.submission.upload.take_if(|_| is_heartbeat);
@@ -439,6 +462,8 @@ impl Reservation<'_> {
         if let Some(reserved) = self.task.take() {
             task.equal_rate_process_id = reserved.equal_rate_process_id;
             task.positioning_attempt_count = reserved.positioning_attempt_count;
+            task.first_term = reserved.first_term;
+            task.is_listing_confirmed = reserved.is_listing_confirmed;
             task.submission.is_queued = reserved.submission.is_queued;
             task.submission.is_confirmed = reserved.submission.is_confirmed;
         }

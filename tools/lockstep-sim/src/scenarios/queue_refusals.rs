@@ -177,9 +177,8 @@ fn new_drift_refuses_no_unlisted_write() {
     assert_new_drift_refuses_no_write::<0>();
 }
 
-/// A known issue. A write of this age is listed before it is confirmed.
+/// A write of this age is listed before it is confirmed.
 #[test]
-#[should_panic(expected = "a write without a conflict is refused")]
 fn new_drift_refuses_no_listed_write() {
     assert_new_drift_refuses_no_write::<250>();
 }
@@ -205,9 +204,7 @@ fn queued_write_is_not_refused_for_a_task_beyond_the_retention_budget() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a truncated task counts as a conflict")]
 fn new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift() {
     run_scenario(|simulation, leader, followers| {
         simulation.set_clock_drift(followers[0], CLOCK_DRIFT);

@@ -206,7 +206,8 @@ impl Session<'_> {
         let uid = self.registrar.context.consensus.read_state(|state| {
             state.queued_writes().find(|write| write.request_id == position.id)?.first_unchecked_uid
         })?;
-        Some((uid, submission.is_confirmed && !submission.arrival_stamp?.has_drift))
+        let stamp = submission.arrival_stamp?;
+        Some((uid, submission.is_confirmed && (stamp.is_listing_confirmed || !stamp.has_drift)))
     }
 
     fn plan_inversion_check(
