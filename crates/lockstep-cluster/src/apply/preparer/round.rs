@@ -51,6 +51,23 @@ fn find_majority(voter_sets: &[BTreeSet<NodeId>], replies: &Replies) -> Majority
     }
 }
 
+/// Returns the failure that the client is told, given `replies` that leave no majority.
+fn select_failure(
+    voter_sets: &[BTreeSet<NodeId>],
+    mut replies: Replies,
+) -> Option<PreparationFailure> {
+    replies.retain(|_, reply| reply.is_some());
+    let is_definite = find_majority(voter_sets, &replies) == Majority::Impossible;
+    match replies.into_values().flatten().filter_map(PreparationReply::into_failure).min()? {
+        // The same payload can succeed once the unreachable voters have returned.
+        PreparationFailure::Crashed if !is_definite => Some(PreparationFailure::Other(
+            "some are unreachable, and others have repeatedly ended while indexing this payload"
+                .into(),
+        )),
+        failure => Some(failure),
+    }
+}
+
 impl Preparer {
     /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Fails if no
     /// majority can. A replica that is too far behind to try does not count against the write.
@@ -67,7 +84,7 @@ impl Preparer {
             let request =
                 Preparation { operation: operation.clone(), payload, preceding_task_uid, cost };
             let Err(replies) = self.run_round(&request, deadline).await else { return Ok(()) };
-            match replies.into_values().flatten().filter_map(PreparationReply::into_failure).min() {
+            match select_failure(&self.context.consensus.get_view().voter_sets, replies) {
                 // A deletion frees space, so it runs without a preparation that does not fit.
                 Some(PreparationFailure::NoSpace) if is_deletion(operation) => return Ok(()),
                 Some(failure) => return Err(build_refusal(failure)),
@@ -164,6 +181,19 @@ fn build_refusal(failure: PreparationFailure) -> ApiError {
 mod tests {
     use super::PreparationReply::{Prepared, Skipped};
     use super::*;
+
+    #[test]
+    fn crashes_of_a_minority_do_not_blame_the_payload() {
+        let build_crash = || Some(PreparationReply::Failed(PreparationFailure::Crashed));
+        for (third_reply, expected) in
+            [(None, ErrorCode::NoQuorum), (build_crash(), ErrorCode::PayloadTooLarge)]
+        {
+            let replies =
+                Replies::from_iter((1..).zip([Some(Prepared), build_crash(), third_reply]));
+            let failure = select_failure(&[BTreeSet::from([1, 2, 3])], replies).unwrap();
+            assert_eq!(build_refusal(failure).code, expected);
+        }
+    }
 
     #[test]
     fn a_replica_that_skips_a_task_neither_refuses_it_nor_hastens_its_registration() {
