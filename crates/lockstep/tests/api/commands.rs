@@ -1,7 +1,7 @@
 //! `lockstep serve` and `lockstep dev`: startup checks, TLS, secrets in files and exit statuses.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::process::Stdio;
@@ -15,6 +15,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::support::*;
@@ -98,10 +99,28 @@ async fn directory_of_a_running_node_is_locked() -> Result<()> {
     cluster.verify_convergence().await
 }
 
-#[tokio::test]
-async fn serves_https_and_reloads_its_certificate() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+async fn connect_with_tls(
+    address: SocketAddr,
+    certificate: &rcgen::Certificate,
+) -> Result<TlsStream<tokio::net::TcpStream>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.der().clone())?;
+    #[allow(deprecated, reason = "selects the only provider that is compiled in")]
+    let config = ClientConfig::builder_with_provider(
+        tokio_rustls::rustls::crypto::ring::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()?
+    .with_root_certificates(roots)
+    .with_no_client_auth();
+    let stream = tokio::net::TcpStream::connect(address).await?;
+    let connector = TlsConnector::from(Arc::new(config));
+    Ok(connector.connect("localhost".try_into()?, stream).await?)
+}
+
+fn build_https_command(
+    directory: &Path,
+    identity: &rcgen::CertifiedKey<rcgen::KeyPair>,
+) -> Result<(Command, SocketAddr)> {
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let mut command = Command::new(BINARY);
     command.args(["serve", "--http-addr", &address.to_string(), "--peer-addr", "127.0.0.1:0"]);
@@ -110,25 +129,62 @@ async fn serves_https_and_reloads_its_certificate() -> Result<()> {
         ("tls-key-file", identity.signing_key.serialize_pem()),
         ("master-key-file", format!("{MASTER_KEY}\r\n")),
     ] {
-        fs::write(directory.path().join(flag), content)?;
+        fs::write(directory.join(flag), content)?;
         command.arg(format!("--{flag}={flag}"));
     }
-    let mut node =
-        command.current_dir(&directory).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    command.current_dir(directory).kill_on_drop(true);
+    Ok((command, address))
+}
+
+/// The TLS layer has read the later requests from the socket long before they are parsed.
+#[tokio::test]
+async fn pipelined_writes_over_tls_are_registered_in_order() -> Result<()> {
+    const WRITE_COUNT: u64 = 100;
+    let directory = tempfile::tempdir()?;
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    let (mut command, address) = build_https_command(directory.path(), &identity)?;
+    let _node = command.stderr(Stdio::null()).spawn()?;
+    let send_requests = async |requests: &str| {
+        let mut stream = connect_with_tls(address, &identity.cert).await?;
+        stream.write_all(requests.as_bytes()).await?;
+        stream.write_all(b"GET /health HTTP/1.1\r\nConnection: close\r\n\r\n").await?;
+        stream.flush().await?;
+        read_until_closed(&mut stream).await
+    };
+    wait_until("the node is healthy", async || {
+        let response = send_requests("").await?;
+        anyhow::ensure!(response.starts_with("HTTP/1.1 200"), "{response}");
+        Ok(())
+    })
+    .await?;
+    let requests = String::from_iter((0..WRITE_COUNT).map(|price| {
+        let row_count = if price % 50 == 0 { 10_000 } else { 1 };
+        let rows = (0..row_count).map(|id| serde_json::json!({"id": id, "price": price}));
+        let body = serde_json::Value::from_iter(rows).to_string();
+        format!(
+            "PUT {DOCUMENTS_PATH} HTTP/1.1\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
+             Content-Type: {JSON}\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+    }));
+    let responses = send_requests(&requests).await?;
+    let mut responses = responses.split("HTTP/1.1 ").skip(1);
+    for uid in 0..WRITE_COUNT {
+        let response = responses.next().context("a response is missing")?;
+        assert!(response.contains(&format!("\"taskUid\":{uid},")), "write {uid}: {response}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn serves_https_and_reloads_its_certificate() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    let (mut command, address) = build_https_command(directory.path(), &identity)?;
+    let mut node = command.stderr(Stdio::piped()).spawn()?;
 
     let send_request = async |certificate: &rcgen::Certificate, key: &str| {
-        let mut roots = RootCertStore::empty();
-        roots.add(certificate.der().clone())?;
-        #[allow(deprecated, reason = "selects the only provider that is compiled in")]
-        let config = ClientConfig::builder_with_provider(
-            tokio_rustls::rustls::crypto::ring::default_provider().into(),
-        )
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-        let stream = tokio::net::TcpStream::connect(address).await?;
-        let connector = TlsConnector::from(Arc::new(config));
-        let mut stream = connector.connect("localhost".try_into()?, stream).await?;
+        let mut stream = connect_with_tls(address, certificate).await?;
         let request = format!(
             "GET /version HTTP/1.1\r\nAuthorization: Bearer {key}\r\nConnection: close\r\n\r\n"
         );

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use lockstep_cluster::TaskRequest;
 use lockstep_tasks::TaskOperation;
-use lockstep_types::{IndexOperation, IndexSwap};
+use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, run_scenario};
+use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
 use crate::checker::Write;
+use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
 
@@ -127,5 +128,19 @@ fn cost_of_a_write_after_acknowledged_settings_is_estimated_under_them() {
             allow_index_creation: true,
         };
         assert_one_estimate_waits(simulation, leader, operation);
+    });
+}
+
+#[test]
+fn successful_preparation_clears_the_earlier_crashes_of_its_payload() {
+    run_cluster(1, |simulation, host, _| {
+        for uid in 1..=3 {
+            for (fault, expected) in
+                [(Some(PreparationFault::Bug), Err(ErrorCode::NoQuorum)), (None, Ok(uid))]
+            {
+                simulation.get_process(host).engine.set_preparation_fault(fault);
+                assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES), expected);
+            }
+        }
     });
 }

@@ -13,13 +13,13 @@ const WRITE_COUNT: usize = 200;
 
 impl Simulation {
     /// Sends conflicting writes to the host `index`, which wait behind the one queued write.
-    fn queue_many_writes(&mut self, index: usize) -> Vec<Response> {
-        let writes = Vec::from_iter((0..WRITE_COUNT).map(|_| {
-            self.run_for_millis(10);
+    fn queue_many_writes(&mut self, index: usize, write_count: usize) -> Vec<Response> {
+        let writes = Vec::from_iter((0..write_count).map(|_| {
+            self.run_for_millis(2);
             self.send_request(index, create_request(), 1, SMALL_BYTES)
         }));
-        self.wait_for_queue_length(index, WRITE_COUNT + 1);
-        self.run_for_millis(2000);
+        self.wait_for_queue_length(index, write_count + 1);
+        self.run_for_millis(5000);
         writes
     }
 
@@ -35,7 +35,7 @@ fn message_rate_does_not_grow_with_the_write_queue() {
     run_scenario(|simulation, leader, followers| {
         let held = simulation.hold_deletion(followers[0]);
         let idle_rate = simulation.measure_messages_per_second();
-        let writes = simulation.queue_many_writes(followers[1]);
+        let writes = simulation.queue_many_writes(followers[1], WRITE_COUNT);
         for (source, target) in [(leader, followers[2]), (followers[2], followers[1])] {
             let rate = simulation.measure_messages_per_second();
             assert!(rate < idle_rate + 100, "{rate} messages a second, against {idle_rate}");
@@ -53,7 +53,7 @@ fn message_rate_does_not_grow_with_the_write_queue() {
 fn many_queued_writes_outlast_a_crash_of_the_leader() {
     run_scenario(|simulation, leader, followers| {
         let held = simulation.hold_deletion(followers[0]);
-        let writes = simulation.queue_many_writes(followers[1]);
+        let writes = simulation.queue_many_writes(followers[1], WRITE_COUNT);
         simulation.crash_host(leader);
         simulation.run_for_millis(10_000);
         drop(held);
@@ -67,7 +67,7 @@ fn many_queued_writes_outlast_a_crash_of_the_leader() {
 fn many_queued_writes_of_a_partitioned_node_time_out() {
     run_scenario(|simulation, leader, followers| {
         let _held = simulation.hold_deletion(followers[0]);
-        let writes = simulation.queue_many_writes(followers[1]);
+        let writes = simulation.queue_many_writes(followers[1], WRITE_COUNT);
         simulation.router.lock().blocked_links.extend(list_links(followers[1]));
         let partitioned_at = simulation.now;
         assert!(simulation.wait_for_queue_length(leader, 1) < LEASE_DURATION * 3 / 2);
@@ -82,12 +82,7 @@ fn many_queued_writes_of_a_partitioned_node_time_out() {
 fn full_queue_stores_no_payload_of_a_refused_write() {
     run_scenario(|simulation, leader, _| {
         let _held = simulation.hold_deletion(leader);
-        for _ in 1..MAX_QUEUED_WRITE_COUNT {
-            simulation.run_for_millis(2);
-            simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
-        }
-        simulation.wait_for_queue_length(leader, MAX_QUEUED_WRITE_COUNT);
-        simulation.run_for_millis(5000);
+        simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 1);
         let get_last_payload = |simulation: &Simulation| {
             simulation.get_node(leader).payloads().list_payloads().into_iter().max()
         };
@@ -98,5 +93,21 @@ fn full_queue_stores_no_payload_of_a_refused_write() {
         let result = simulation.run_request(leader, request, SMALL_BYTES);
         assert_eq!(result, Err(ErrorCode::TooManyRequests));
         assert_eq!(get_last_payload(simulation), last_payload);
+    });
+}
+
+/// A known issue. Only the leader can tell whether a write conflicts with a queued one.
+#[test]
+#[should_panic(expected = "each refusal calls the leader")]
+fn message_rate_does_not_grow_with_the_refusals_of_a_full_queue() {
+    run_scenario(|simulation, leader, followers| {
+        let _held = simulation.hold_deletion(leader);
+        simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 1);
+        let idle_rate = simulation.measure_messages_per_second();
+        for _ in 0..500 {
+            simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        }
+        let rate = simulation.measure_messages_per_second();
+        assert!(rate < idle_rate + 100, "each refusal calls the leader");
     });
 }

@@ -77,6 +77,13 @@ impl CrashCounter {
         })
     }
 
+    /// Records that the payload with `hash` was prepared, so its earlier failures had another cause.
+    pub fn clear_failures(&self, hash: Digest) {
+        if self.records.lock().as_ref().is_some_and(|records| records.contains_key(&hash)) {
+            self.update_record(hash, |record| record.failure_count = record.running_count.min(1));
+        }
+    }
+
     fn update_record<T>(&self, hash: Digest, update: impl FnOnce(&mut Record) -> T) -> T {
         let mut records = self.records.lock();
         let records = records.get_or_insert_with(|| self.load_records().unwrap_or_default());

@@ -191,9 +191,9 @@ impl Preparer {
         let crashes = self.crashes.clone();
         // Writes may wait for it. The engine lowers the priority of most of its threads.
         let prepare = self.context.call_engine(Priority::Foreground, move |engine| {
-            crashes
-                .run_attempt(content.hash, || engine.prepare_task(&operation, &content))
-                .transpose()
+            let result =
+                crashes.run_attempt(content.hash, || engine.prepare_task(&operation, &content));
+            Ok(result.transpose()?.inspect(|()| crashes.clear_failures(content.hash)))
         });
         let result = prepare.await;
         // The payload may have been discarded before the engine began, which the engine ignores.
