@@ -27,3 +27,7 @@ first in 2, and refused in 1. That refusal was not traced. At 50 ms, with other 
 
 **Open.** A node with less free memory can still refuse such a feed:
 `the_end_of_a_chunked_body_above_half_of_the_memory_budget_is_noticed` is expected to fail.
+
+No buffer in memory can fix that. A chunked body shows its end only to a reader of all earlier bytes, so any bound has a
+feed that exceeds it, and a larger share of the budget refuses other requests instead. Reserving a position before the
+last byte would let a slow client block every write to its index.

@@ -1,4 +1,4 @@
-# A full write queue sustains an overload on a starved host (open)
+# A full write queue sustains an overload on a starved host (partly fixed)
 
 **Found by** the fault tests at 384d22d: seven timed out at a load average of 235 on 32 cores.
 
@@ -31,5 +31,37 @@ before it gets 429. Once throughput is below the arrival rate, the queue stays f
 50e066a drained its backlog in 26 s and the two later builds did not, but theirs were a third larger (one run each).
 The release's backlog shrank in both of its runs, so a regression between it and 50e066a is possible.
 
-**Fix and test.** None attempted. Repeat the comparison on an idle machine first. Candidates: one poll for all of a
-node's queued writes, and refusing a write before its upload while the queue is full.
+## Second round
+
+**Causes.** In a profile of d2dd28f, the `cluster` threads took 65% of the nodes' CPU time, and preparations 3%.
+
+1. Each queued write sent four heartbeats a second, and the leader searched the queue twice for each.
+2. On a saturated host, each preparation of 256 KiB or more first waited 200 ms for its probe of spare CPU time.
+3. A write that waited for earlier arrivals was stored on a majority before it got its 429. The release has no such wait.
+
+**Fix.** From cluster version 3, a node with 16 or more queued writes names them all in one `write.poll`. A write sends
+its own attempt only when the leader asks for it. The probe runs beside the preparation. A full queue stores no payload
+of a write that needs a position in it.
+
+The same workload ran for 110 s, with the three builds side by side on rotating cores, at a load average of 70 to 140:
+
+| Build | Time until fewer than 100 writes are unacknowledged |
+| --- | --- |
+| 60ca6d0 (release) | 69 s / 58 s / 61 s |
+| d2dd28f | Never in 3 runs: 3,427 / 2,806 / 3,045 remained |
+| With the three fixes | 99 s / never: 2,851 remained / 65 s |
+
+So d2dd28f was worse than the release, and the fixes recover only a part of that. The release has the weakness too: in
+another run of 47 s its backlog grew to 2,461. Runs vary too much to show the gain of each fix by itself.
+
+**Test.** `message_rate_does_not_grow_with_the_write_queue`, `preparation_does_not_wait_for_a_probe` and
+`full_queue_stores_no_payload_of_a_refused_write`. The other scenarios in `queue_polls.rs` cover the poll under faults.
+
+**Cost.** One new message type. A write in a shared poll gets its response one round trip later.
+
+**Open.** With 48 clients that wait for their responses, the same core registers 120 writes a second. Beside 1,000 clients
+that repeat refused writes, it registered 10 to 50. The remaining profile is flat. Each refusal calls the leader, which
+alone knows whether the write conflicts, repeats a task or joins a queued write, so a refusal on the receiving node would
+also hit writes that pass today. `message_rate_does_not_grow_with_the_refusals_of_a_full_queue` is expected to fail.
+A trace of the queue's head found no long inversion checks. It found feeds that are prepared repeatedly, and small writes
+that wait for a new cost estimate. The remaining difference from the release is not explained.

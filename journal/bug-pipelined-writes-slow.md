@@ -26,3 +26,5 @@ to the duration of one request, and the requests behind a longer one share its a
 **Third round.** An independent model tester of write histories got 503 for a price change behind a feed of over
 2 s, in 3 of 3 rounds. That shared time now decides only whether the client may have timed out during a pause.
 For its order, every pipelined request arrives when its predecessor ends.
+
+`pipelined_writes_over_tls_are_registered_in_order` covers a pipeline of feeds and price changes over TLS.

@@ -17,3 +17,9 @@ bounds of the same arrival. The inversion check then decides.
 **Open.** A listed write is still refused, because a closed request is never registered. So is one with a reservation or
 several attempts, of which a delayed one could restore the refuted position. The expected failure is
 `new_drift_refuses_no_listed_write`.
+
+**Failed attempt.** After the closing of a listed write, its node submitted it under a new request id, like a lost
+reservation. The simulator refused that at once: a closed write is never registered unless it was a reservation, and
+a client that watches `writeQueue` may rely on it. The attempt was reverted. Keeping the listing with a new stamp is not
+safe either, since the refuted stamp has already decided the write's logged position, its `first_unchecked_uid` and the
+inversion checks of other writes.

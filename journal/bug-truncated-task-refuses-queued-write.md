@@ -30,6 +30,18 @@ clock drift, a truncated task still counts as a conflict.
 **Rolling restarts.** In 86 graceful restarts and 16 transfers at a load average near 100 on 32 cores, 3 of 21,421
 write requests were refused. Each time, a conflicting write that was sent 23 to 165 ms later had been registered.
 
-**Open.** The two cases under "Cost" have the expected failures
-`queued_write_is_not_refused_for_a_task_beyond_the_retention_budget` and
-`new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift`.
+## Under clock drift
+
+**Cause.** A new leader ignored `first_unchecked_uid` whenever the submitter measured a drift, even if the stamp behind
+it had allowed for that drift.
+
+**Fix.** The stamp has `is_listing_confirmed`: the submitter confirmed the write in the term of its first attempt, and no
+sample had refuted its stamps. That leader would have compared the write with no older task, so its successor need not.
+A retry that has joined the write never sets it.
+
+**Test.** `new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift`.
+
+**Cost.** One more field in each attempt.
+
+**Open.** `queued_write_is_not_refused_for_a_task_beyond_the_retention_budget` is expected to fail. The ids of a truncated
+task are gone, so accepting the write could revert it, and a pin beyond the budget could fill every disk at once.

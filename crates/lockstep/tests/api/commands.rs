@@ -121,9 +121,14 @@ fn build_https_command(
     directory: &Path,
     identity: &rcgen::CertifiedKey<rcgen::KeyPair>,
 ) -> Result<(Command, SocketAddr)> {
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
+    let (address, peer_address) = (listeners[0].local_addr()?, listeners[1].local_addr()?);
     let mut command = Command::new(BINARY);
-    command.args(["serve", "--http-addr", &address.to_string(), "--peer-addr", "127.0.0.1:0"]);
+    command.args([
+        "serve",
+        &format!("--http-addr={address}"),
+        &format!("--peer-addr={peer_address}"),
+    ]);
     for (flag, content) in [
         ("tls-cert-file", identity.cert.pem()),
         ("tls-key-file", identity.signing_key.serialize_pem()),
