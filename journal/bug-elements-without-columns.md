@@ -22,7 +22,7 @@ names. It now holds the whole object, and the task fails if the history has only
 
 **Tests.** `a_late_element_condition_reads_the_members_that_it_does_not_name`,
 `element_properties`, `version_2_filters` and
-`an_element_condition_cannot_show_that_an_excluded_attribute_exists`.
+`an_element_condition_cannot_show_that_an_excluded_attribute_exists`, which fails without the new refusal.
 
 **Cost.** In an older index, the first affected condition after a start or a merge reads the new segments on
 up to 8 threads and cannot be canceled. The columns of the affected documents are then held in memory.

@@ -66,6 +66,18 @@ impl ClientSocket {
         connected_at.filter(|_| follows_handshake).unwrap_or(time).min(time)
     }
 
+    /// The most bytes that can have arrived without being read.
+    pub(crate) fn get_receive_buffer_bytes(&self) -> u64 {
+        let mut size_bytes: libc::c_uint = 0;
+        let mut length = size_of_val(&size_bytes) as libc::socklen_t;
+        let output = (&raw mut size_bytes).cast();
+        // SAFETY: the kernel writes at most `length` bytes, and fails for an invalid descriptor.
+        unsafe {
+            libc::getsockopt(self.socket, libc::SOL_SOCKET, libc::SO_RCVBUF, output, &mut length)
+        };
+        size_bytes.into()
+    }
+
     fn get_last_data_time(&self, min_time: Option<Instant>) -> Instant {
         let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
         if let Some(min_time) = min_time {
@@ -102,6 +114,10 @@ impl ClientConnection for WriteConnection {
 
     fn has_later_bytes(&self) -> bool {
         has_unread_bytes(self.state.socket) || self.state.boundaries.lock().has_later_bytes()
+    }
+
+    fn get_max_request_age(&self) -> Duration {
+        self.state.boundaries.lock().get_max_request_age()
     }
 
     fn get_time_since_response(&self) -> Option<Duration> {

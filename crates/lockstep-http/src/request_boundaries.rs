@@ -1,6 +1,8 @@
 //! Finds the ends of the requests in a connection's plaintext. hyper does not tell whether it has
 //! read past the current request. It closes a connection with invalid framing, so none is handled.
 
+use std::time::{Duration, Instant};
+
 /// Holds the name and the value of a `Content-Length` header.
 const MAX_LINE_PREFIX_BYTES: usize = 48;
 
@@ -30,10 +32,16 @@ pub(crate) struct RequestBoundaries {
     response_count: u64,
     /// Whether any byte follows the last complete request.
     has_partial_request: bool,
+    /// The time of the first read since the socket was last empty.
+    reading_since: Option<Instant>,
+    /// `reading_since` at the end of the first request without a response, if that end was read
+    /// after the previous response.
+    min_arrival_time: Option<Instant>,
 }
 
 impl RequestBoundaries {
     pub fn record_read(&mut self, mut bytes: &[u8]) {
+        self.reading_since.get_or_insert_with(Instant::now);
         while !bytes.is_empty() {
             self.has_partial_request = true;
             if let Section::Data { remaining_bytes, is_chunk } = self.section {
@@ -59,8 +67,17 @@ impl RequestBoundaries {
         }
     }
 
+    pub fn record_empty_socket(&mut self) {
+        self.reading_since = None;
+    }
+
     pub fn record_response(&mut self) {
-        self.response_count += 1;
+        (self.response_count, self.min_arrival_time) = (self.response_count + 1, None);
+    }
+
+    /// See [`lockstep_cluster::ClientConnection::get_max_request_age`].
+    pub fn get_max_request_age(&self) -> Duration {
+        self.min_arrival_time.map_or(Duration::MAX, |time| time.elapsed())
     }
 
     /// Whether any byte follows the first request that has no response.
@@ -95,6 +112,9 @@ impl RequestBoundaries {
     }
 
     fn finish_request(&mut self) -> Section {
+        if self.request_count == self.response_count {
+            self.min_arrival_time = self.reading_since;
+        }
         (self.request_count, self.has_partial_request) = (self.request_count + 1, false);
         Section::RequestLine
     }
@@ -118,6 +138,27 @@ mod tests {
         "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n[]\r\n0\r\nChecksum: 1\r\n\r\n",
         "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nContent-Length: 1\r\n\r\n0\r\n\r\n",
     ];
+
+    #[test]
+    fn a_request_may_have_arrived_at_any_time_since_its_socket_was_empty() {
+        const DELAY: Duration = Duration::from_millis(20);
+        for was_empty in [false, true] {
+            let mut boundaries = RequestBoundaries::default();
+            boundaries.record_read(b"PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\n[");
+            if was_empty {
+                boundaries.record_empty_socket();
+            }
+            std::thread::sleep(DELAY);
+            let read_at = Instant::now();
+            boundaries.record_read(b"]");
+            boundaries.record_empty_socket();
+            boundaries.record_read(b"GET / HTTP/1.1\r\n\r\n");
+            let age = boundaries.get_max_request_age();
+            assert!(if was_empty { age <= read_at.elapsed() } else { age >= DELAY }, "{age:?}");
+            boundaries.record_response();
+            assert_eq!(boundaries.get_max_request_age(), Duration::MAX);
+        }
+    }
 
     #[test]
     fn later_bytes_are_detected_exactly_for_every_framing() {

@@ -92,6 +92,12 @@ pub trait ClientConnection: std::fmt::Debug + Send + Sync {
     /// Whether the arrival time of the completely received request may be that of later bytes.
     fn has_later_bytes(&self) -> bool;
 
+    /// The longest time since the request's last byte arrived, apart from stalls of the process. It
+    /// includes the periods in which the node left the connection unread.
+    fn get_max_request_age(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// The time since the connection's previous response, before which no request arrives.
     fn get_time_since_response(&self) -> Option<Duration> {
         None
@@ -268,9 +274,11 @@ impl SubmitTask {
     fn set_last_byte_time(&mut self, writer: &Writer, last_byte_at: Option<Duration>) {
         self.last_byte_at = last_byte_at;
         if let Some((time, connection)) = last_byte_at.zip(self.client.connection.as_ref()) {
-            let mut duration = writer.registrar.pauses.get_max_unread_duration(time);
+            let now = writer.node.runtime.clock.get_boot_time();
+            let min_time = time.min(now.saturating_sub(connection.get_max_request_age()));
+            let mut duration =
+                time - min_time + writer.registrar.pauses.get_max_unread_duration(min_time);
             if let Some(elapsed) = connection.get_time_since_response() {
-                let now = writer.node.runtime.clock.get_boot_time();
                 duration = duration.min((time + elapsed).saturating_sub(now));
             }
             if duration > MAX_CONCURRENT_INTERVAL && connection.has_later_bytes() {

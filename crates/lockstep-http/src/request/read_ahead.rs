@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client_socket::ClientSocket;
+use crate::config::MAX_HEADER_BYTES;
 
 /// More than Linux buffers by default on both ends of a connection together.
 const MAX_READ_AHEAD_BYTES: u32 = 16 << 20;
@@ -29,6 +30,8 @@ const LARGE_READ_AHEAD_BYTES: u32 = 256 << 20;
 const MIN_CHUNK_BYTES: u32 = 8 << 10;
 /// The size of a copied chunk's node in the channel, with the padding of both allocations.
 const CHUNK_OVERHEAD_BYTES: u32 = 128;
+/// What hyper's read buffer, its body channel and the TLS session can hold.
+const CONNECTION_BUFFER_BYTES: u64 = 4 * MAX_HEADER_BYTES as u64;
 
 /// A chunk that the reader has yet to take.
 struct BufferedChunk {
@@ -93,8 +96,14 @@ impl ReadAhead {
             let reservation = may_be_near_end
                 .then(|| self.memory_budget.try_reserve(size_bytes.into()))
                 .flatten();
-            // A chunk without a reservation is the only one in the buffer.
-            let permit_count = if reservation.is_some() { size_bytes } else { max_bytes };
+            // A chunk without a reservation is the only one in the buffer, unless the last byte may
+            // have arrived. The rest then takes no more memory here than in the socket.
+            let is_buffered = reservation.is_some()
+                || remaining_bytes.is_some_and(|bytes| {
+                    may_be_near_end
+                        && bytes <= self.socket.get_receive_buffer_bytes() + CONNECTION_BUFFER_BYTES
+                });
+            let permit_count = if is_buffered { size_bytes } else { max_bytes };
             let permit = capacity.clone().acquire_many_owned(permit_count).await;
             let permit = permit.expect("the semaphore is never closed");
             let chunk = BufferedChunk { bytes, _permit: permit, _reservation: reservation };
@@ -129,6 +138,43 @@ mod tests {
     async fn the_end_of_a_chunked_body_above_256_mib_is_noticed() {
         assert_end_is_noticed(65);
         assert_end_is_noticed(256);
+    }
+
+    #[tokio::test]
+    async fn the_end_of_a_body_in_the_socket_is_noticed_without_free_memory() {
+        for (chunk_count, expected) in [(30, true), (300, false)] {
+            let (last_byte_time, receiver) = watch::channel(None);
+            let (socket, memory_budget) = (ClientSocket::new(-1), MemoryBudget::new(1 << 20));
+            let _reservation = memory_budget.try_reserve(1 << 20).unwrap();
+            let (sender, _chunks) = mpsc::unbounded();
+            let read_ahead = ReadAhead { socket, memory_budget, last_byte_time };
+            let receive = read_ahead.receive_chunks(SizedBody { chunk_count }, sender);
+            tokio::task::unconstrained(receive).now_or_never();
+            assert_eq!(receiver.borrow().is_some(), expected, "{chunk_count} chunks");
+        }
+    }
+
+    struct SizedBody {
+        chunk_count: u64,
+    }
+
+    impl Body for SizedBody {
+        type Data = Bytes;
+        type Error = hyper::Error;
+
+        fn poll_frame(
+            mut self: std::pin::Pin<&mut Self>,
+            _: &mut std::task::Context,
+        ) -> std::task::Poll<Option<hyper::Result<Frame<Bytes>>>> {
+            std::task::Poll::Ready(self.chunk_count.checked_sub(1).map(|chunk_count| {
+                self.chunk_count = chunk_count;
+                Ok(Frame::data(vec![b' '; MIN_CHUNK_BYTES as usize].into()))
+            }))
+        }
+
+        fn size_hint(&self) -> hyper::body::SizeHint {
+            hyper::body::SizeHint::with_exact(self.chunk_count * u64::from(MIN_CHUNK_BYTES))
+        }
     }
 
     #[tokio::test]

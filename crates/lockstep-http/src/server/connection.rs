@@ -15,10 +15,10 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use super::TlsAcceptor;
+use super::observed_stream::ObservedStream;
 use crate::Api;
 use crate::config::MAX_HEADER_BYTES;
 use crate::connections::ConnectionEntry;
@@ -56,11 +56,8 @@ impl Connection {
 
     async fn serve_requests(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
         let config = &self.api.config;
-        let mut stream = InspectReader::new(stream, |bytes| {
-            if let Some(entry) = &self.entry {
-                entry.state.record_read(bytes);
-            }
-        });
+        let mut stream =
+            ObservedStream { stream, state: self.entry.as_ref().map(|entry| &*entry.state) };
         let service = service_fn(|request| async {
             let response = match &self.entry {
                 Some(entry) => {

@@ -1,6 +1,7 @@
 //! The listener: the connection limit and graceful shutdown.
 
 mod connection;
+mod observed_stream;
 mod tls;
 
 use std::io;

@@ -16,10 +16,15 @@ use crate::support::*;
 
 /// Sends a whole price change for the part 1, without reading the response.
 async fn send_price(client: &Client, price: u64) -> Result<TcpStream> {
-    send_framed_price(client, price, false).await
+    send_framed_price(client, MASTER_KEY, price, false).await
 }
 
-async fn send_framed_price(client: &Client, price: u64, is_chunked: bool) -> Result<TcpStream> {
+async fn send_framed_price(
+    client: &Client,
+    key: &str,
+    price: u64,
+    is_chunked: bool,
+) -> Result<TcpStream> {
     let mut stream = open_connection(client).await?;
     let body = json!([{"id": 1, "price": price}]).to_string();
     let framed_body = match is_chunked {
@@ -29,7 +34,7 @@ async fn send_framed_price(client: &Client, price: u64, is_chunked: bool) -> Res
         false => format!("Content-Length: {}\r\n\r\n{body}", body.len()),
     };
     let request = format!(
-        "PUT {DOCUMENTS_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
+        "PUT {DOCUMENTS_PATH} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {key}\r\n\
          Content-Type: {JSON}\r\n{framed_body}"
     );
     stream.write_all(request.as_bytes()).await?;
@@ -243,7 +248,8 @@ async fn check_write_before_pipelined_request(is_chunked: bool) -> Result<()> {
     let (client, follower) = (cluster.get_client(leader), (leader + 1) % 3);
     cluster.pause_node(follower);
     sleep(Duration::from_millis(100)).await;
-    let mut stream = send_framed_price(&cluster.get_client(follower), 1, is_chunked).await?;
+    let mut stream =
+        send_framed_price(&cluster.get_client(follower), MASTER_KEY, 1, is_chunked).await?;
     sleep(Duration::from_millis(200)).await;
     let later = json!([{"id": 1, "price": 2}]).to_string();
     assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
@@ -263,4 +269,30 @@ async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Resul
 #[tokio::test]
 async fn pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node() {
     check_write_before_pipelined_request(true).await.unwrap();
+}
+
+#[tokio::test]
+async fn pipelined_request_does_not_postdate_a_write_that_waits_for_its_key() -> Result<()> {
+    let (cluster, client) = start_cluster(3, &[]).await?;
+    let key = create_key(&client, &["*"], &["*"]).await?;
+    load_parts(&client).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (client, follower) = (cluster.get_client(leader), cluster.get_client((leader + 1) % 3));
+    read_final_price(&follower).await?;
+    cluster.isolate_nodes(&[(leader + 1) % 3]);
+    wait_until("the follower has no lease", async || {
+        ensure!(follower.get("/health/fresh").await?.status == 503);
+        Ok(())
+    })
+    .await?;
+    let mut stream = send_framed_price(&follower, key["key"].as_str().unwrap(), 1, false).await?;
+    sleep(Duration::from_millis(150)).await;
+    let later = json!([{"id": 1, "price": 2}]).to_string();
+    assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
+    sleep(Duration::from_millis(100)).await;
+    stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await?;
+    cluster.heal_network();
+    assert_ne!(read_status(&mut stream).await?, 202, "the earlier write was not refused");
+    assert_eq!(read_final_price(&client).await?, 2);
+    Ok(())
 }

@@ -1,0 +1,18 @@
+# A price list was refused while another feed used the memory budget
+
+**Found by.** An independent model tester of write histories.
+
+**How it showed.** With a budget of 256 MiB and a feed in preparation, a gzip price list of 234 kB got 503
+when a price change followed its last byte by 100 ms.
+
+**Cause.** Without a reservation the node read one chunk at a time, so the last byte stayed in the socket and
+the write took no position.
+
+**Fix.** The rest of a body with `Content-Length` is read without a reservation once it fits the socket's
+receive buffer and the connection's own buffers.
+
+**Test.** `the_end_of_a_body_in_the_socket_is_noticed_without_free_memory` failed without the fix. The
+tester's script passes.
+
+**Cost.** While the budget is exhausted, each upload can hold its socket's buffer size and 512 KiB outside of
+it. The kernel held most of those bytes before.
