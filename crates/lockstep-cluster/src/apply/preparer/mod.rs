@@ -210,7 +210,10 @@ impl Preparer {
             {
                 PreparationReply::Failed(PreparationFailure::NoSpace)
             }
-            Err(error) => PreparationReply::Failed(PreparationFailure::Other(error.to_string())),
+            Err(error) => {
+                self.state.reload_after_page_error(&error);
+                PreparationReply::Failed(PreparationFailure::Other(error.to_string()))
+            }
         }
     }
 
