@@ -14,12 +14,15 @@ use crate::request_boundaries::RequestBoundaries;
 
 /// How long a new connection may take to send its first request before it can be evicted.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this time without an authorized request, a connection is evicted before any idle one. Until
+/// then it may be in its TLS handshake, so only connections that have been idle for less time outlast it.
+const MAX_HANDSHAKE_DURATION: Duration = Duration::from_secs(10);
 /// How long a connection that has served an authorized request must be idle to be evicted.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// One search for idle connections evicts up to this share of the limit, which amortizes its cost.
 const EVICTION_DIVISOR: usize = 32;
 
-/// Ordered by how readily the connection is evicted.
+/// The order breaks ties between candidates for eviction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Activity {
     /// No request has been authorized yet.
@@ -31,6 +34,23 @@ enum Activity {
     },
     Busy,
     Evicted,
+}
+
+impl Activity {
+    /// Returns a key that is lowest for the connection to evict first, or `None` if it must stay.
+    fn get_eviction_key(self, now: Instant) -> Option<(bool, Instant, Self)> {
+        match self {
+            Self::Unused { since } if now - since >= FIRST_REQUEST_TIMEOUT => {
+                Some((self.may_be_in_handshake(now), since, self))
+            }
+            Self::Idle { since } if now - since >= MIN_IDLE_DURATION => Some((true, since, self)),
+            _ => None,
+        }
+    }
+
+    fn may_be_in_handshake(self, now: Instant) -> bool {
+        matches!(self, Self::Unused { since } if now - since < MAX_HANDSHAKE_DURATION)
+    }
 }
 
 pub(crate) struct ConnectionState {
@@ -108,26 +128,30 @@ impl ConnectionTable {
     }
 
     /// Returns whether another connection fits below `limit`. If none does, evicts the connections
-    /// that never sent an authorized request, or else those that have been idle longest.
+    /// without an authorized request after `MAX_HANDSHAKE_DURATION`, and then the least recently used.
     pub(crate) fn free_capacity(&self, limit: usize) -> Capacity {
         let connections = self.0.lock();
         if connections.len() < limit {
             return Capacity::Available;
         }
-        let mut candidates: Vec<_> =
-            connections.iter().map(|(_, state)| (*state.activity.lock(), state)).collect();
-        candidates.sort_unstable_by_key(|(activity, _)| *activity);
-        if candidates.last().is_some_and(|(activity, _)| *activity == Activity::Evicted) {
-            return Capacity::Pending;
-        }
-        let mut capacity = Capacity::Exhausted;
-        for (activity, state) in candidates.into_iter().take(limit.div_ceil(EVICTION_DIVISOR)) {
+        let (now, mut capacity, mut candidates) = (Instant::now(), Capacity::Exhausted, Vec::new());
+        for (_, state) in connections.iter() {
+            let activity = *state.activity.lock();
             match activity {
-                Activity::Unused { since } if since.elapsed() >= FIRST_REQUEST_TIMEOUT => {}
-                Activity::Unused { .. } => return Capacity::Pending,
-                Activity::Idle { since } if since.elapsed() >= MIN_IDLE_DURATION => {}
-                _ => break,
+                Activity::Evicted => return Capacity::Pending,
+                Activity::Unused { .. } => capacity = Capacity::Pending,
+                _ => {}
             }
+            candidates.extend(activity.get_eviction_key(now).map(|key| (key, state)));
+        }
+        candidates.sort_unstable_by_key(|(key, _)| *key);
+        candidates.truncate(limit.div_ceil(EVICTION_DIVISOR));
+        // A handshake is not interrupted merely to reach that count.
+        if candidates.first().is_some_and(|((.., activity), _)| !activity.may_be_in_handshake(now))
+        {
+            candidates.retain(|((.., activity), _)| !activity.may_be_in_handshake(now));
+        }
+        for ((.., activity), state) in candidates {
             let mut current_activity = state.activity.lock();
             if *current_activity == activity {
                 *current_activity = Activity::Evicted;
@@ -168,5 +192,22 @@ mod tests {
         assert!(is_evicted(&idle));
         drop(idle);
         assert_eq!(table.free_capacity(1), Capacity::Exhausted);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unused_connection_precedes_an_older_idle_one_only_after_the_handshake_duration() {
+        for (age, expected) in
+            [(Duration::ZERO, false), (MIN_IDLE_DURATION, false), (MAX_HANDSHAKE_DURATION, true)]
+        {
+            let table = ConnectionTable::default();
+            let idle = table.add_connection(0).0;
+            drop(idle.state.mark_busy());
+            tokio::time::advance(MIN_IDLE_DURATION).await;
+            let unused = table.add_connection(1).0;
+            tokio::time::advance(age).await;
+            assert_eq!(table.free_capacity(2), Capacity::Pending);
+            let actual = [&unused, &idle].map(|entry| entry.state.abort_handle.is_aborted());
+            assert_eq!(actual, [expected, !expected], "age {age:?}");
+        }
     }
 }

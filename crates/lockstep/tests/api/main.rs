@@ -6,6 +6,7 @@ mod access;
 mod authorization;
 mod backpressure;
 mod commands;
+mod connection_eviction;
 mod deletion_filters;
 mod documents;
 mod exclusions;

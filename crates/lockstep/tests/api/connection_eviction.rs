@@ -1,0 +1,33 @@
+//! Which connections a node closes at `--max-connections`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn connection_limit_evicts_idle_connections_before_new_ones() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &["--max-connections=20"]).await?;
+    let head = format!("GET /version HTTP/1.1\r\nAuthorization: Bearer {MASTER_KEY}\r\n\r\n");
+    let (mut idle_connections, mut new_connections) = (Vec::new(), Vec::new());
+    for _ in 0..15 {
+        let mut connection = open_connection(&client).await?;
+        connection.write_all(head.as_bytes()).await?;
+        assert_eq!(read_status(&mut connection).await?, 200);
+        idle_connections.push(connection);
+    }
+    sleep(Duration::from_millis(1100)).await;
+    // The first request of each is delayed, as it is by a TLS handshake.
+    for _ in 0..10 {
+        new_connections.push(open_connection(&client).await?);
+        sleep(Duration::from_millis(50)).await;
+    }
+    for connection in &mut new_connections {
+        connection.write_all(head.as_bytes()).await?;
+        assert_eq!(read_status(connection).await.ok(), Some(200), "a new connection was evicted");
+    }
+    Ok(())
+}
