@@ -20,6 +20,13 @@ Behind a feed and a swap, another index's task waited 7 s before both fixes, and
 logged queue now also waits for each earlier prepared feed of its index. Any other write misses only the feeds that
 are being applied when it arrives, and does not wait for them.
 
+**A slow leader.** An independent model tester of the snapshot fixes found a regression of that wait. A leader that was
+copying a snapshot used up a lease period for each feed, so 50 alternating feeds and updates took 46 s. Medium feeds that
+finish before the leader applies them now share one deadline, until the queue is empty and the leader is current. Past it,
+a write waits only until the feed has finished, and its estimate may lack that feed. The test is
+`slow_leader_delays_queued_medium_feeds_and_updates_once`. Ending every wait when the feed finishes was tried first. It
+undid the fix, because a batch can finish before a lease holder has published it.
+
 **Failed attempts.** A wait of every write for those feeds failed 2 of 300 simulator seeds, and later 1 of 400. That
 seed broke the write order across seven leader changes, with faults on three of four voters' clocks. Its log points to
 the new leader's comparison of logged arrival times, and not to the wait, but that is unconfirmed. That wait would also

@@ -73,6 +73,26 @@ fn cost_of_a_write_behind_a_medium_feed_is_estimated_after_that_feed() {
 }
 
 #[test]
+fn slow_leader_delays_queued_medium_feeds_and_updates_once() {
+    run_scenario(|simulation, leader, _| {
+        let deletion = simulation.hold_deletion(leader);
+        let mut responses = Vec::new();
+        for size_bytes in [MEDIUM_BYTES, SMALL_BYTES].repeat(4) {
+            responses.push(simulation.send_request(leader, create_request(), 1, size_bytes));
+            simulation.wait_for_queue_length(leader, responses.len() + 1);
+        }
+        simulation.get_process(leader).engine.set_batches_stalled(true);
+        simulation.call_node(leader, |_| async move { drop(deletion) });
+        let started_at = simulation.now;
+        for (uid, response) in (1..).zip(&responses) {
+            assert_eq!(simulation.wait_for_uid(response), Ok(uid));
+        }
+        let duration = simulation.now - started_at;
+        assert!(duration < 2 * LEASE_DURATION, "the queued writes took {duration:?}");
+    });
+}
+
+#[test]
 fn unqueued_write_does_not_wait_for_the_application_of_a_medium_feed() {
     run_scenario(|simulation, leader, _| {
         simulation.get_process(leader).engine.set_batches_stalled(true);

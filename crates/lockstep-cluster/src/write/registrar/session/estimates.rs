@@ -21,9 +21,14 @@ struct PendingChange {
     registration: Option<(TaskUid, Instant)>,
 }
 
-/// In log order.
 #[derive(Default)]
-pub(super) struct PendingChanges(Vec<PendingChange>);
+pub(super) struct PendingChanges {
+    /// In log order.
+    changes: Vec<PendingChange>,
+    /// The common deadline of all medium feeds that finish before the leader applies them, so that a
+    /// slow leader delays the queue once. It is cleared when the queue is empty and the leader is current.
+    lag_deadline: Option<Instant>,
+}
 
 impl PendingChanges {
     /// Invalidates the estimates that depend on the write at `offset`, which is being proposed.
@@ -47,22 +52,22 @@ impl PendingChanges {
             }
         }
         let index_uids = index_uids.clone();
-        self.0.push(PendingChange { id, index_uids, delays_unlisted, registration: None });
+        self.changes.push(PendingChange { id, index_uids, delays_unlisted, registration: None });
     }
 
     /// Takes the `reply` to the `RegisterTask` of write `id`.
     pub fn record_reply(&mut self, id: RequestId, reply: &Reply, deadline: Instant) {
         let is_proposal = |change: &PendingChange| change.id == id && change.registration.is_none();
-        let Some(offset) = self.0.iter().position(is_proposal) else { return };
+        let Some(offset) = self.changes.iter().position(is_proposal) else { return };
         match reply {
-            Reply::Task(task) => self.0[offset].registration = Some((task.uid, deadline)),
-            _ => drop(self.0.remove(offset)),
+            Reply::Task(task) => self.changes[offset].registration = Some((task.uid, deadline)),
+            _ => drop(self.changes.remove(offset)),
         }
     }
 
     /// Returns the last change that invalidates the estimate of a write that has just arrived.
     pub fn find_awaited_change(&self, work: &Work) -> Option<RequestId> {
-        let mut changes = self.0.iter().filter(|change| change.delays_unlisted);
+        let mut changes = self.changes.iter().filter(|change| change.delays_unlisted);
         changes.rfind(|change| work.has_estimate_for(&change.index_uids)).map(|change| change.id)
     }
 }
@@ -82,10 +87,21 @@ impl Work {
 impl Session<'_> {
     /// Estimates the writes whose `awaited_change` is applied, rejected or past its deadline.
     pub(super) fn refresh_estimates(&mut self) {
-        let (preparer, changes) = (&self.registrar.preparer, &mut self.pending_changes.0);
+        let (preparer, consensus) = (&self.registrar.preparer, &self.registrar.context.consensus);
+        let PendingChanges { changes, lag_deadline } = &mut self.pending_changes;
+        let get_finished_uid =
+            || consensus.read_state(|state| Some(state.last_finished_position()?.task_uid));
+        lag_deadline.take_if(|_| {
+            self.entries.iter().all(|entry| entry.work.listing == Listing::Unlisted)
+                && get_finished_uid().is_none_or(|uid| !preparer.is_task_pending(uid))
+        });
         changes.retain(|change| {
             change.registration.is_none_or(|(uid, deadline)| {
-                Instant::now() < deadline && preparer.is_task_pending(uid)
+                Instant::now() < deadline
+                    && preparer.is_task_pending(uid)
+                    && (change.delays_unlisted
+                        || get_finished_uid() < Some(uid)
+                        || Instant::now() < *lag_deadline.get_or_insert(deadline))
             })
         });
         for Entry { position, work } in &mut self.entries {
