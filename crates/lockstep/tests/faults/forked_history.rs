@@ -126,6 +126,40 @@ async fn follower_detects_a_fork_whose_tasks_are_deleted() -> Result<()> {
     follow_fork_after_pin_expiry(false, true).await
 }
 
+/// Returns an upgraded cluster that has lost tasks of its backup in cluster version 2.
+async fn fork_in_cluster_version_2() -> Result<Cluster> {
+    let mut options = create_options().with_node_count(1);
+    options.master_key = Some(MASTER_KEY.into());
+    options.environment.push(("LOCKSTEP_MAX_CLUSTER_VERSION".into(), "2".into()));
+    let mut cluster = Cluster::start(options).await?;
+    add_parts(&cluster, 0, 0..1).await?;
+    cluster.terminate_node(0).await?;
+    let image = cluster.create_image(0)?;
+    cluster.verify_convergence().await?;
+    add_parts(&cluster, 0, 10..12).await?;
+    take_backup(&cluster, 0).await?;
+    cluster.roll_back_disk(0, &image)?;
+    clear_runtime_directory(&mut cluster, 0);
+    cluster.verify_convergence().await?;
+    let last_uid = add_parts(&cluster, 0, 20..26).await?;
+    cluster.get_client(0).run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
+    cluster.terminate_node(0).await?;
+    cluster.add_arguments(0, &["--max-cluster-version", "3"]);
+    cluster.add_arguments(0, &SHORT_RETENTION);
+    cluster.verify_convergence().await?;
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |uid| uid > last_uid).await?;
+    Ok(cluster)
+}
+
+/// A known issue: see `journal/bug-backup-accepts-fork-of-version-2.md`.
+#[tokio::test]
+#[should_panic(expected = "the backup accepts the fork")]
+async fn backup_detects_a_fork_of_cluster_version_2_whose_tasks_are_deleted() {
+    let cluster = fork_in_cluster_version_2().await.unwrap();
+    let error = take_backup(&cluster, 0).await.expect_err("the backup accepts the fork");
+    assert!(error.to_string().contains("history has forked"), "{error}");
+}
+
 /// Release 0.2.0 adds a generation of the new history to the directory of the lost one.
 #[tokio::test]
 async fn restore_applies_no_archive_of_another_history() -> Result<()> {
