@@ -21,4 +21,24 @@ even if its request had ended with 403. A node now closes the backups of deleted
 
 **Cost.** One more round trip for each copied batch, and one synced write when the peer's keys are newer.
 
-**Limit.** A peer that runs 0.2.0 has no such service. Its batches are copied as before.
+**Open.** A peer that runs 0.2.0 has no such service. Its batches are copied as before. Refusing every key after such a
+copy was rejected: valid keys would get 503 in an ordinary rolling upgrade. The expected failure is
+`deleted_key_reads_no_batch_copied_from_release_0_2`, whose simulated peer refuses the request as unknown.
+
+## Recovery, and a damaged list
+
+**Found by** an independent model tester of the snapshot fixes.
+
+**Symptom.** The deleted key read the copied documents after `cluster recover` on that node, and after a restart with a
+zeroed `tasks/peer-keys`.
+
+**Cause.** Recovery kept the copied index and never read the list. A node only warned of an unreadable list, which had no
+checksum.
+
+**Fix.** Recovery removes the keys that a newer list lacks, and refuses an unreadable list. The list has a checksum. A node
+that cannot read it answers every API key with 503 until its log has every batch of its index.
+
+**Tests.** `deleted_key_reads_no_copied_checkpoint_after_a_recovery` and
+`deleted_key_reads_no_copied_checkpoint_with_a_corrupt_key_list`.
+
+**Cost.** With a damaged list and no leader, only the master key reads on that node.

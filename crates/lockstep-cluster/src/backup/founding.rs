@@ -19,7 +19,7 @@ use super::format::{ApiKeys, Generation, to_file};
 use super::founding_check::check_old_founders;
 use super::timeline::Timeline;
 use crate::consensus::{Member, decode_members, found_cluster, load_task_state};
-use crate::replica::{DigestCheck, verify_position};
+use crate::replica::{DigestCheck, PeerKeys, verify_position};
 use crate::{ClusterConfig, StartError};
 
 const MIN_SKIPPED_UID_COUNT: u64 = 1_000_000;
@@ -214,6 +214,11 @@ impl StoppedNode {
         if !others_use_join {
             check_old_founders(&self.config, &old_members)?;
         }
+        PeerKeys::remove_deleted_keys(
+            &*self.runtime.disk,
+            &self.config.data_directory,
+            &mut state,
+        )?;
         let position = self.engine.load_committed_state()?;
         // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
         let unlisted_task_uids = position

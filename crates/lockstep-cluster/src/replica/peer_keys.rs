@@ -6,18 +6,20 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use lockstep_runtime::{CallError, Disk, Lane, Priority, Refusal, Request};
-use lockstep_tasks::ApiKey;
+use lockstep_tasks::{ApiKey, TaskState};
 use lockstep_types::TimestampMicros;
-use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaContext;
+use crate::backup::{BackupError, decode_record, encode_record};
+
+const LIST_PATH: &str = "tasks/peer-keys";
 
 /// The reply shares its lane with payloads and snapshot chunks.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +29,22 @@ struct KeyList {
     revision: u64,
     /// `created_at` of each key, by uid.
     creation_times: BTreeMap<String, TimestampMicros>,
+}
+
+impl KeyList {
+    /// Returns `None` if the file at `path` does not exist.
+    fn read_file(disk: &dyn Disk, path: &Path) -> io::Result<Option<Self>> {
+        match disk.read_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            content => decode_record(&content?, LIST_PATH).map(Some).map_err(|_| {
+                io::Error::new(io::ErrorKind::InvalidData, "wrong checksum or format")
+            }),
+        }
+    }
+
+    fn is_key_deleted(&self, key: &ApiKey, local_revision: u64) -> bool {
+        self.revision > local_revision && self.creation_times.get(&key.uid) != Some(&key.created_at)
+    }
 }
 
 /// The response is `None` unless the peer's keys are newer than `known_revision`.
@@ -61,20 +79,39 @@ impl PeerKeys {
 
     /// Whether a peer has applied the deletion of `key`, which exists at `local_revision`.
     pub fn is_key_deleted(&self, key: &ApiKey, local_revision: u64) -> bool {
-        self.list.load().as_ref().is_some_and(|list| {
-            list.revision > local_revision
-                && list.creation_times.get(&key.uid) != Some(&key.created_at)
-        })
+        self.list.load().as_ref().is_some_and(|list| list.is_key_deleted(key, local_revision))
+    }
+
+    /// Removes the keys that a peer has deleted from the `state` of a stopped node. It blocks.
+    pub fn remove_deleted_keys(
+        disk: &dyn Disk,
+        data_directory: &Path,
+        state: &mut TaskState,
+    ) -> Result<(), BackupError> {
+        let path = data_directory.join(LIST_PATH);
+        let list = KeyList::read_file(disk, &path).map_err(|error| {
+            BackupError::Unusable(format!(
+                "cannot read {}: {error}; use another node, or delete that file to keep this \
+                 node's API keys, including any that its peers have deleted",
+                path.display()
+            ))
+        })?;
+        let revision = state.api_key_revision();
+        if let Some(list) = list.filter(|list| list.revision > revision) {
+            let keys = state.api_keys().filter(|key| !list.is_key_deleted(key, revision));
+            state.replace_api_keys(keys.cloned().collect());
+        }
+        Ok(())
     }
 
     /// Call it before the checkpoint is loaded.
     pub async fn load_list(&self, context: &ReplicaContext) {
-        let content = access_file(context, |disk, path| disk.read_file(&path)).await;
-        match content.and_then(|content| decode_tagged(&content).map_err(io::Error::other)) {
-            Ok(list) => self.list.store(Some(Arc::new(list))),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(%error, "cannot read tasks/peer-keys"),
-        }
+        let list = access_file(context, |disk, path| KeyList::read_file(disk, &path)).await;
+        let list = list.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read {LIST_PATH}; API keys get 503 until the log catches up");
+            Some(KeyList { revision: u64::MAX, creation_times: BTreeMap::new() })
+        });
+        self.list.store(list.map(Arc::new));
     }
 
     /// Call it after the peer at `address` has sent a batch or offered a checkpoint, and before that
@@ -95,7 +132,7 @@ impl PeerKeys {
                 )));
             }
         };
-        let content = encode_tagged(&list);
+        let content = encode_record(&list);
         access_file(context, move |disk, path| disk.write_file_atomically(&path, &content)).await?;
         self.list.store(Some(Arc::new(list)));
         Ok(())
@@ -115,7 +152,6 @@ async fn access_file<T: Send + 'static>(
     context: &ReplicaContext,
     operation: impl FnOnce(&dyn Disk, PathBuf) -> T + Send + 'static,
 ) -> T {
-    let (disk, path) =
-        (context.runtime.disk.clone(), context.data_directory.join("tasks/peer-keys"));
+    let (disk, path) = (context.runtime.disk.clone(), context.data_directory.join(LIST_PATH));
     context.runtime.run_blocking(Priority::Foreground, move || operation(&*disk, path)).await
 }

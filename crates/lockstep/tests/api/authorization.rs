@@ -242,8 +242,16 @@ async fn cluster_update_without_a_majority_requires_the_master_key() -> Result<(
     client.get_json("/tasks").await.map(drop)
 }
 
-/// With `is_truncated`, the node copies a checkpoint instead of a batch, and then restarts.
-async fn search_copied_state_with_deleted_key(is_truncated: bool) -> Result<()> {
+#[derive(PartialEq)]
+enum Restart {
+    Plain,
+    AfterCorruption,
+    AfterRecovery,
+}
+
+/// With a `restart`, the node copies a checkpoint instead of a batch.
+async fn search_copied_state_with_deleted_key(restart: Option<Restart>) -> Result<()> {
+    let is_truncated = restart.is_some();
     let short_retention = ["--checkpoint-interval-ms", "200", "--pin-timeout-ms", "3000"];
     let (mut cluster, _) =
         start_cluster(5, if is_truncated { &short_retention } else { &[] }).await?;
@@ -274,35 +282,64 @@ async fn search_copied_state_with_deleted_key(is_truncated: bool) -> Result<()> 
     cluster.start_node(0)?;
     let path = format!("{SEARCH_PATH}?q=unreleased");
     let valid_client = replace_credential(&master, valid_key["key"].as_str())?;
-    let search_with_valid_key = async || {
-        let request =
-            valid_client.build_request(Method::GET, &path).header("Lockstep-Read", "local");
+    let search_with_valid_key = async |client: &lockstep_verify::Client| {
+        let request = client.build_request(Method::GET, &path).header("Lockstep-Read", "local");
         let response = lockstep_verify::Response::receive(request).await?.into_success()?;
         ensure!(response["hits"] == documents, "{response}");
         Ok(())
     };
-    wait_until("node 0 has copied the batch", search_with_valid_key).await?;
+    wait_until("node 0 has copied the batch", async || search_with_valid_key(&valid_client).await)
+        .await?;
     cluster.kill_node(leader_index);
     if is_truncated {
         cluster.kill_node(0);
+        let mut client = &valid_client;
+        let data_directory = cluster.get_data_directory(0);
+        if restart == Some(Restart::AfterCorruption) {
+            std::fs::write(data_directory.join("tasks/peer-keys"), [0; 256])?;
+            client = &master;
+        } else if restart == Some(Restart::AfterRecovery) {
+            let name = format!("--name={}", cluster.get_name(0));
+            let peers = format!("--peers={}={}", cluster.get_name(0), cluster.get_peer_address(0));
+            let directory = format!("--data-dir={}", data_directory.display());
+            cluster.run_command(&["cluster", "recover", &name, &peers, &directory]).await?;
+        }
         cluster.start_node(0)?;
-        wait_until("node 0 has loaded the copy", search_with_valid_key).await?;
+        wait_until("node 0 has loaded the copy", async || search_with_valid_key(client).await)
+            .await?;
     }
     let response = replace_credential(&master, key["key"].as_str())?.get(&path).await?;
     let hits = response.body["hits"].to_string();
     assert!(!hits.contains("unreleased"), "a deleted key has read a newer document");
+    if restart == Some(Restart::AfterRecovery) {
+        return wait_until("the new cluster lacks the key", async || {
+            ensure!(master.get(&key_path).await?.body["code"] == "api_key_not_found");
+            Ok(())
+        })
+        .await;
+    }
     assert_error(&response, 503, "replica_unavailable");
     Ok(())
 }
 
 #[tokio::test]
 async fn deleted_key_reads_no_newer_document_without_a_majority() -> Result<()> {
-    search_copied_state_with_deleted_key(false).await
+    search_copied_state_with_deleted_key(None).await
 }
 
 #[tokio::test]
 async fn deleted_key_reads_no_copied_checkpoint_after_a_restart() -> Result<()> {
-    search_copied_state_with_deleted_key(true).await
+    search_copied_state_with_deleted_key(Some(Restart::Plain)).await
+}
+
+#[tokio::test]
+async fn deleted_key_reads_no_copied_checkpoint_with_a_corrupt_key_list() -> Result<()> {
+    search_copied_state_with_deleted_key(Some(Restart::AfterCorruption)).await
+}
+
+#[tokio::test]
+async fn deleted_key_reads_no_copied_checkpoint_after_a_recovery() -> Result<()> {
+    search_copied_state_with_deleted_key(Some(Restart::AfterRecovery)).await
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ mod latency;
 mod membership;
 mod new_cluster;
 mod payload_fetch;
+mod peer_keys;
 mod preparations;
 mod queue_order;
 mod queue_polls;
