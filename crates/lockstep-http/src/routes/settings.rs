@@ -1,9 +1,11 @@
 //! Index settings, as a whole and one at a time.
 
+use std::time::{Duration, Instant};
+
 use lockstep_cluster::TaskRequest;
 use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch};
-use lockstep_tasks::{TaskOperation, TaskType};
-use lockstep_types::IndexOperation;
+use lockstep_tasks::{TaskOperation, TaskState, TaskType};
+use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
@@ -14,6 +16,10 @@ use crate::request::body::parse_json;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, serialize_json};
 use crate::write::submit_request;
+
+/// How long the check of synonyms waits for earlier writes that may change its result.
+const EARLIER_SETTINGS_TIMEOUT: Duration = Duration::from_secs(1);
+const EARLIER_SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns the path, relative to the index, of the camelCase setting `name` or of all settings.
 pub(super) fn build_settings_path(name: Option<&str>) -> String {
@@ -73,40 +79,88 @@ async fn submit_patch(
         index_uid: request.index_uid.clone(),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
     };
-    let version = api.engine.get_version();
-    let position = version.as_ref().and_then(|version| version.position);
-    let index = version.and_then(|version| version.get_index(&request.index_uid).ok().cloned());
-    let default_settings = Settings::default();
-    let settings = index.as_ref().map_or(&default_settings, |index| index.settings());
+    let validation_error = match patch.check_list_lengths() {
+        Ok(()) => check_synonyms(api, &request.index_uid, &patch).await.err(),
+        Err(error) => Some(error),
+    };
+    let (version_attribute, first_unapplied_uid) =
+        read_settings(api, &request.index_uid, |settings| settings.version_attribute.clone());
     let details = patch.to_json();
     let task = TaskRequest {
         changes_version_attribute: details.get("versionAttribute").is_some_and(|name| {
-            name.as_str() != settings.version_attribute.as_deref()
+            name.as_str() != version_attribute.as_deref()
                 || may_have_newer_settings(api, &request.index_uid)
         }),
         first_unapplied_task_uid: details
             .get("versionAttribute")
-            .map(|_| position.map_or(0, |position| position.task_uid + 1)),
-        validation_error: patch
-            .check_list_lengths()
-            .and_then(|()| patch.check_synonyms(settings))
-            .err(),
+            .map(|_| first_unapplied_uid),
+        validation_error,
         ..TaskRequest::new(TaskOperation::Index(operation))
     };
     let payload = serialize_json(&details).into();
     submit_request(api, request, task, Some(payload), details).await
 }
 
+/// Applies `read` to the settings that this node has published. Also returns the first task that
+/// they do not reflect.
+fn read_settings<T>(api: &Api, index_uid: &str, read: impl FnOnce(&Settings) -> T) -> (T, TaskUid) {
+    let version = api.engine.get_version();
+    let position = version.as_ref().and_then(|version| version.position);
+    let index = version.and_then(|version| version.get_index(index_uid).ok().cloned());
+    let default_settings = Settings::default();
+    let settings = index.as_ref().map_or(&default_settings, |index| index.settings());
+    (read(settings), position.map_or(0, |position| position.task_uid + 1))
+}
+
+/// Refuses a synonym only under settings that reflect every acknowledged write. Accepts it if those
+/// are not published within [`EARLIER_SETTINGS_TIMEOUT`].
+async fn check_synonyms(api: &Api, index_uid: &str, patch: &SettingsPatch) -> ApiResult<()> {
+    let check_patch = || read_settings(api, index_uid, |settings| patch.check_synonyms(settings)).0;
+    if check_patch().is_ok() {
+        return Ok(());
+    }
+    if !api.pass_read_barrier().await {
+        let message = "The write was not registered: no majority confirmed the settings against \
+                       which `synonyms` is checked.";
+        return Err(ApiError::new(ErrorCode::NoQuorum, message));
+    }
+    let deadline = Instant::now() + EARLIER_SETTINGS_TIMEOUT;
+    while has_unpublished_settings(api, index_uid) {
+        if Instant::now() >= deadline {
+            return Ok(());
+        }
+        tokio::time::sleep(EARLIER_SETTINGS_POLL_INTERVAL).await;
+    }
+    check_patch()
+}
+
+fn may_change_settings(task_type: TaskType) -> bool {
+    !matches!(task_type, TaskType::DocumentAdditionOrUpdate | TaskType::DocumentDeletion)
+}
+
+fn has_queued_settings(state: &TaskState, index_uid: &str) -> bool {
+    state.queued_writes().any(|write| {
+        may_change_settings(write.task_type) && write.index_uids.iter().any(|uid| uid == index_uid)
+    })
+}
+
+/// Whether a queued write or a registered task may change the published settings.
+fn has_unpublished_settings(api: &Api, index_uid: &str) -> bool {
+    let ((), first_uid) = read_settings(api, index_uid, |_| ());
+    api.node.read_state(|state| {
+        let tasks = state.get_replay_tasks_from(first_uid);
+        has_queued_settings(state, index_uid)
+            || tasks.filter_map(|task| task.operation.as_ref()).any(|operation| {
+                operation.list_index_uids().contains(&index_uid)
+                    && may_change_settings(TaskOperation::Index(operation.clone()).task_type())
+            })
+    })
+}
+
 /// Whether a write that precedes this request may change the settings that this node has published.
 fn may_have_newer_settings(api: &Api, index_uid: &str) -> bool {
     !api.node.replica().leases.is_fresh()
-        || api.node.read_state(|state| {
-            state.queued_writes().any(|write| {
-                use TaskType::{DocumentAdditionOrUpdate, DocumentDeletion};
-                !matches!(write.task_type, DocumentAdditionOrUpdate | DocumentDeletion)
-                    && write.index_uids.iter().any(|uid| uid == index_uid)
-            })
-        })
+        || api.node.read_state(|state| has_queued_settings(state, index_uid))
 }
 
 pub(super) async fn update_settings(

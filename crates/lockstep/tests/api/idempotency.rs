@@ -60,6 +60,21 @@ async fn retry_of_a_settings_change_is_not_validated_against_later_settings() ->
     Ok(())
 }
 
+#[tokio::test]
+async fn a_synonym_is_validated_against_acknowledged_settings() -> Result<()> {
+    let (_cluster, client) = start_cluster(3, &[]).await?;
+    let path = "/indexes/parts/settings";
+    for _ in 0..20 {
+        let settings = json!({"stopWords": ["or"], "synonyms": null});
+        client.run_task(Method::PATCH, path, &settings).await?;
+        for patch in [json!({"stopWords": []}), json!({"synonyms": {"or": ["o-ring"]}})] {
+            let request = client.build_request(Method::PATCH, path).json(&patch);
+            Response::receive(request).await?.into_success()?;
+        }
+    }
+    Ok(())
+}
+
 async fn repeat_deletion(client: &Client, has_payload: bool) -> Result<Response> {
     let operation = json!({"Index": {"DeleteDocumentsById": {"index_uid": "parts"}}});
     let task = json!({"operation": operation, "enqueuedAt": 1, "hasPayload": has_payload});
