@@ -5,6 +5,7 @@
 
 mod backward_steps;
 mod drift;
+mod log_time;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use tokio::time::sleep;
 
 use self::backward_steps::BackwardStepDetector;
 use self::drift::SampleHistory;
+pub(crate) use self::log_time::LogTimeBounds;
+use self::log_time::LogTimeHistory;
 use crate::consensus::{ClusterView, Consensus};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,8 +104,17 @@ impl PreciseSample {
 #[derive(Serialize, Deserialize)]
 struct ReadClock;
 
+#[derive(Serialize, Deserialize)]
+struct ClockResponse {
+    wall_time: TimestampMicros,
+    timestamp: BootTimestamp,
+    /// The cluster time, in the response of a leader.
+    #[serde(default)]
+    log_time: Option<TimestampMicros>,
+}
+
 impl Request for ReadClock {
-    type Response = Reading;
+    type Response = ClockResponse;
     const SERVICE: &'static str = "clock.read";
     const LANE: Lane = Lane::Control;
 }
@@ -131,6 +143,7 @@ pub(crate) struct ClusterClock {
     /// An earlier cluster time with its local boot time, possibly from an earlier process.
     known_time: Mutex<Option<(TimestampMicros, Duration)>>,
     backward_steps: Mutex<BackwardStepDetector>,
+    log_times: Mutex<LogTimeHistory>,
 }
 
 impl ClusterClock {
@@ -150,9 +163,14 @@ impl ClusterClock {
             logged_time,
             known_time: Mutex::default(),
             backward_steps: Mutex::default(),
+            log_times: Mutex::default(),
         });
         let service = this.clone();
-        this.endpoint.register_service(move |ReadClock| std::future::ready(service.read_clock()));
+        this.endpoint.register_service(move |ReadClock| {
+            let log_time = service.read_log_time();
+            let Reading { wall_time, timestamp } = service.read_clock();
+            std::future::ready(ClockResponse { wall_time, timestamp, log_time })
+        });
         this
     }
 
@@ -361,6 +379,7 @@ impl ClusterClock {
             let sample_voters = async {
                 let voters = view.list_other_voters();
                 join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;
+                self.record_log_time(self.read_log_time(), Duration::ZERO);
                 let lacks_leader =
                     view.leader_id.is_some() && self.estimate_leader_time(&view).is_none();
                 sleep(if self.has_majority(&view) && !lacks_leader {
@@ -388,9 +407,11 @@ impl ClusterClock {
         let received_at = self.clock.get_boot_time();
         let round_trip = received_at - sent_at;
         // A paused process finds the response ready before it notices the timeout.
-        let (Ok(mut reading), true) = (response, round_trip <= MAX_SAMPLE_ROUND_TRIP) else {
+        let (Ok(response), true) = (response, round_trip <= MAX_SAMPLE_ROUND_TRIP) else {
             return;
         };
+        self.record_log_time(response.log_time, round_trip);
+        let mut reading = Reading { wall_time: response.wall_time, timestamp: response.timestamp };
         let mut estimate =
             LeaderTimeEstimate { lower_bound: reading.timestamp, max_error: round_trip };
         // The wall clocks tell how the round trip is divided, unless it shows that they disagree.

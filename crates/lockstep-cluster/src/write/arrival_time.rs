@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use lockstep_types::TimestampMicros;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{BootTimestamp, ClusterClock, LeaderTimeEstimate};
+use crate::clock::{BootTimestamp, ClusterClock, LeaderTimeEstimate, LogTimeBounds};
 use crate::lease::add_drift_margin;
 
 /// From this cluster version on, the leader reads each [`ArrivalStamp`], and writes reserve their
@@ -34,6 +35,9 @@ pub(super) struct ArrivalStamp {
     /// Whether the submitter has measured different clock rates.
     #[serde(default)]
     pub has_drift: bool,
+    /// The arrival according to the leaders that the submitter has sampled.
+    #[serde(default)]
+    pub log_time: Option<LogTimeBounds>,
     /// Whether the write was confirmed under the leader that listed it, with a valid stamp.
     #[serde(default)]
     pub is_listing_confirmed: bool,
@@ -59,6 +63,8 @@ pub(super) struct ArrivalTime {
     local_time: Option<BootTimestamp>,
     pub earliest: Duration,
     pub latest: Duration,
+    /// As in [`ArrivalStamp`], for the earliest arrival.
+    log_time: Option<LogTimeBounds>,
     strict_earliest: Duration,
     strict_latest: Duration,
     was_reserved: bool,
@@ -89,6 +95,7 @@ impl ArrivalStamp {
             local_time: self.max_age_error.is_zero().then_some(self.local_time),
             earliest: earliest.saturating_sub(self.max_age_error),
             latest,
+            log_time: self.log_time.map(|time| time.subtract_duration(self.max_age_error)),
             strict_earliest: strict_earliest.saturating_sub(self.max_age_error),
             strict_latest,
             was_reserved: self.was_reserved,
@@ -119,10 +126,22 @@ impl ArrivalTime {
             local_time: None,
             earliest: self.earliest.saturating_sub(delay.max),
             latest: self.latest.saturating_sub(delay.min),
+            log_time: self.log_time.map(|time| time.subtract_duration(delay.max)),
             strict_earliest: self.strict_earliest.saturating_sub(delay.strict_max),
             strict_latest: self.strict_latest.saturating_sub(delay.strict_min),
             ..self
         }
+    }
+
+    /// The earliest timestamp that a leader may have given this arrival, if a sample of this node or
+    /// of the submitter proves it lower than `expected`. The cluster time has then stepped forward.
+    pub fn find_time_before_step(
+        &self,
+        clock: &ClusterClock,
+        expected: TimestampMicros,
+    ) -> Option<TimestampMicros> {
+        let bounds = [self.log_time, clock.bound_log_time(self.earliest)].into_iter().flatten();
+        bounds.filter(|bounds| bounds.max < expected).map(|bounds| bounds.min).min()
     }
 
     /// Intersects the strict bounds with those of another attempt of the same write.

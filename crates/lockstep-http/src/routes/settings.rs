@@ -91,9 +91,7 @@ async fn submit_patch(
             name.as_str() != version_attribute.as_deref()
                 || may_have_newer_settings(api, &request.index_uid)
         }),
-        first_unapplied_task_uid: details
-            .get("versionAttribute")
-            .map(|_| first_unapplied_uid),
+        first_unapplied_task_uid: details.get("versionAttribute").map(|_| first_unapplied_uid),
         validation_error,
         ..TaskRequest::new(TaskOperation::Index(operation))
     };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use lockstep_runtime::Clock;
 use lockstep_tasks::{ApiKey, ApiKeyChange};
+use lockstep_types::ErrorCode;
 
+use super::client_operations::{SMALL_BYTES, create_request};
 use super::{run_cluster, run_scenario};
 use crate::simulation::Simulation;
 
@@ -237,5 +239,50 @@ fn clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads() {
         assert_eq!(simulation.find_leader(), Some(faulty));
         simulation.run_for_millis(15_000);
         assert_timestamp_matches_host(simulation, reference);
+    });
+}
+
+/// Moves every wall clock forward, restarts the process of `restarted`, which drops its samples, and
+/// makes `followers[1]` the leader. `followers[0]` then submits a write that arrived before a
+/// conflicting task, and one that arrived after it.
+fn assert_order_across_step(
+    simulation: &mut Simulation,
+    leader: usize,
+    followers: &[usize],
+    restarted: usize,
+) {
+    simulation.run_for_millis(2000);
+    let earlier_arrival = simulation.now;
+    simulation.run_for_millis(100);
+    assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+    simulation.run_for_millis(300);
+    let later_arrival = simulation.now;
+    simulation.checker.lock().has_wall_clock_errors = true;
+    simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, 10_000_000));
+    simulation.run_for_millis(2000);
+    simulation.kill_process(restarted);
+    simulation.start_hosts(&[restarted]);
+    simulation.run_for_millis(2000);
+    simulation.change_leader(leader, followers[1]);
+    for (arrived_at, expected) in
+        [(earlier_arrival, Err(ErrorCode::NoQuorum)), (later_arrival, Ok(2))]
+    {
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        assert_eq!(simulation.run_request(followers[0], request, SMALL_BYTES), expected);
+    }
+}
+
+#[test]
+fn clock_step_that_only_the_submitter_has_sampled_reorders_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        assert_order_across_step(simulation, leader, followers, followers[1]);
+    });
+}
+
+#[test]
+fn clock_step_that_only_the_new_leader_has_sampled_reorders_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        assert_order_across_step(simulation, leader, followers, followers[0]);
     });
 }

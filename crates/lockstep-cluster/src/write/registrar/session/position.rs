@@ -233,7 +233,11 @@ impl Session<'_> {
         if *started_at > concurrent_until {
             let age = (delay - MAX_CONCURRENT_INTERVAL).as_micros() as u64;
             let since = context.clock.get_earliest_time_micros(delay).saturating_sub(age);
-            let timestamp = context.clock.get_time_micros();
+            let expected = since.saturating_sub(MAX_CONCURRENT_INTERVAL.as_micros() as u64);
+            let time_before_step = arrival_time.find_time_before_step(&context.clock, expected);
+            let since = time_before_step.unwrap_or(since);
+            let timestamp =
+                time_before_step.map_or_else(|| context.clock.get_time_micros(), |time| time + age);
             let end_uid = tasks.front().map_or(*next_uid, |task| task.uid);
             context.consensus.read_state(|state| {
                 // Once it was listed, an earlier leader let a later write pass this one only while
