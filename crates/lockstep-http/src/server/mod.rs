@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::Abortable;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -88,14 +88,18 @@ impl Server {
                 },
             }
         }
+        let deadline = Instant::now() + IDLE_CLOSE_DELAY + drain_timeout;
         // Closing the listener would reset the connections in its backlog.
         for stream in drain_backlog(listener)? {
-            spawn_connection(stream, wait_for_capacity(&api, &tasks).await);
+            let Ok(capacity) = timeout_at(deadline, wait_for_capacity(&api, &tasks)).await else {
+                break;
+            };
+            spawn_connection(stream, capacity);
         }
         tasks.close();
-        let _ = timeout(IDLE_CLOSE_DELAY, tasks.wait()).await;
+        let _ = timeout_at(deadline.min(Instant::now() + IDLE_CLOSE_DELAY), tasks.wait()).await;
         close_signal.cancel();
-        if timeout(drain_timeout, tasks.wait()).await.is_err() {
+        if timeout_at(deadline, tasks.wait()).await.is_err() {
             tracing::warn!(connection_count = tasks.len(), "drain timeout expired");
         }
         Ok(())

@@ -277,6 +277,32 @@ async fn connection_limit_evicts_idle_connections_and_keeps_busy_ones() -> Resul
 }
 
 #[tokio::test]
+async fn silent_clients_in_the_backlog_do_not_extend_the_drain_timeout() -> Result<()> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let arguments =
+        ["--max-connections=4", "--drain-timeout-ms=1000", "--client-timeout-ms=600000"];
+    let (mut cluster, client) = start_cluster(1, &arguments).await?;
+    let mut connections = Vec::new();
+    // The uploads beyond the limit get 429.
+    for _ in 0..8 {
+        connections.extend(begin_upload(&client, 8).await.ok());
+    }
+    // Refusing these takes 1 s for each `MAX_REFUSED_CONNECTION_COUNT`.
+    for _ in 0..12 * MAX_REFUSED_CONNECTION_COUNT {
+        connections.push(open_connection(&client).await?);
+    }
+    let start_time = std::time::Instant::now();
+    let wait_for_close = async {
+        drop(connections.last_mut().unwrap().read(&mut [0]).await);
+        start_time.elapsed()
+    };
+    let (result, elapsed) = tokio::join!(cluster.terminate_node(0), wait_for_close);
+    ensure!(elapsed.as_secs() < 9, "the backlog was closed after {elapsed:?}");
+    result
+}
+
+#[tokio::test]
 async fn slow_clients_are_disconnected() -> Result<()> {
     let (cluster, client) =
         start_capped_node(&["--client-timeout-ms=2000", "--idle-timeout-ms=2000"]).await?;
