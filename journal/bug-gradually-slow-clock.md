@@ -48,13 +48,16 @@ them. The baselines were kept by process id.
 **Test.** `clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp`.
 
 That fix left the restarted voter without a baseline of its own clock, so timestamps followed it once it became the
-leader. A new process now compares its first sample of every clock with the stored known time, which also covers a
-restart of both voters. Storing the baselines was rejected, since the known time serves without a new record. The tests
+leader. The baselines are now stored with the known time, which also covers a restart of both voters. The tests
 are `clock_with_steps_across_restarts_moves_no_timestamp_once_its_voter_leads` and
 `clock_with_steps_across_restarts_of_both_running_voters_moves_no_timestamp`.
 
-**Cost.** None in speed. A clock that was already behind the known time counts as stepped after a restart, for ten
-times its offset.
+**Failed attempt.** A new process first compared every clock with the stored known time. An independent model tester of
+the snapshot fixes showed that a steady clock, 150 ms slow, then counted as stepped after each restart. The known time
+followed the other, fast clock, until timestamps were an hour ahead. The test is
+`fast_clock_with_restarts_beside_a_slightly_slow_one_moves_no_timestamp`.
+
+**Cost.** About 50 bytes for each voter in a record that is written once a second, without fsync.
 
 ## Proof that no protocol passes those two tests
 

@@ -10,6 +10,7 @@ use lockstep_runtime::{Disk, OpenMode, Runtime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// The minimum size of a body, which is padded with zeros.
 const BODY_BYTES: usize = 32;
 
 pub(crate) struct BootRecord {
@@ -26,16 +27,18 @@ impl BootRecord {
     /// Returns `None` if the file is absent, unreadable, damaged or from another boot.
     pub fn read_value<T: DeserializeOwned>(&self) -> Option<T> {
         let content = self.disk.read_file(&self.path).ok()?;
-        let (body, checksum) = content.split_at_checked(BODY_BYTES)?;
-        (self.compute_checksum(body)? == *checksum).then(|| postcard::from_bytes(body).ok())?
+        let (value, rest) = postcard::take_from_bytes(&content).ok()?;
+        let (body, rest) = content.split_at_checked(BODY_BYTES.max(content.len() - rest.len()))?;
+        // The end of an earlier, longer record may follow the checksum.
+        rest.starts_with(self.compute_checksum(body)?.as_bytes()).then_some(value)
     }
 
     /// After an error it removes the file, whose value would be outdated.
     pub fn write_value(&self, value: &impl Serialize) {
-        let mut body = [0; BODY_BYTES];
-        postcard::to_slice(value, &mut body).expect("`value` fits in BODY_BYTES");
+        let mut body = postcard::to_stdvec(value).expect("postcard supports `value`");
+        body.resize(BODY_BYTES.max(body.len()), 0);
         let Some(checksum) = self.compute_checksum(&body) else { return };
-        let content = [body, checksum.into()].concat();
+        let content = [&body[..], checksum.as_bytes()].concat();
         let file = self.disk.open_file(&self.path, OpenMode::OpenOrCreate);
         let result = file.and_then(|file| file.write_all_at(0, &content));
         if let Err(error) = result.or_else(|_| self.disk.remove_file_if_present(&self.path)) {

@@ -219,6 +219,15 @@ impl ClusterClock {
         *self.known_time.lock() = known_time;
     }
 
+    pub fn get_step_detector(&self) -> BackwardStepDetector {
+        self.backward_steps.lock().clone()
+    }
+
+    /// Continues with the `detector` of an earlier process of this boot.
+    pub fn set_step_detector(&self, detector: BackwardStepDetector) {
+        *self.backward_steps.lock() = detector;
+    }
+
     /// Returns the next known time. [`Self::get_time_micros`] tolerates a clock that is slightly
     /// behind the known time, and that error would accumulate. The median of the samples therefore
     /// takes precedence while it advances like the boot clock.
@@ -239,7 +248,6 @@ impl ClusterClock {
     /// Whether a wall clock has stepped back since `is_median_behind` was last `false`. A step that
     /// leaves the median at the known time is the correction of a fast clock.
     fn detect_backward_step(&self, is_median_behind: bool) -> bool {
-        let known_time = self.known_time.lock().filter(|_| is_median_behind);
         let mut detector = self.backward_steps.lock();
         if !is_median_behind {
             *detector = BackwardStepDetector::default();
@@ -248,7 +256,6 @@ impl ClusterClock {
         let own_sample = (None, (self.read_clock(), self.clock.get_boot_time()));
         detector.record_readings(
             samples.iter().map(|(id, sample)| (Some(*id), *sample)).chain([own_sample]),
-            known_time,
         )
     }
 

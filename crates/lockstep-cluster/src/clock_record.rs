@@ -25,8 +25,10 @@ pub(crate) async fn run_clock_record(
         Some(BootRecord::new(runtime, runtime_directory.as_ref()?.join(name)))
     };
     if let Some(record) = create_record() {
-        let known_time = runtime.run_blocking(Priority::Foreground, move || record.read_value());
-        clock.set_known_time(known_time.await);
+        let value = runtime.run_blocking(Priority::Foreground, move || record.read_value());
+        let (known_time, detector) = value.await.unzip();
+        clock.set_known_time(known_time);
+        clock.set_step_detector(detector.unwrap_or_default());
     }
     loop {
         // A node without members has no voter to compare its clock with.
@@ -35,9 +37,8 @@ pub(crate) async fn run_clock_record(
         let known_time = (clock.compute_known_time(), context.get_time());
         clock.set_known_time(Some(known_time));
         if let Some(record) = create_record() {
-            runtime
-                .run_blocking(Priority::Background, move || record.write_value(&known_time))
-                .await;
+            let value = (known_time, clock.get_step_detector());
+            runtime.run_blocking(Priority::Background, move || record.write_value(&value)).await;
         }
         tokio::time::sleep(UPDATE_INTERVAL).await;
     }

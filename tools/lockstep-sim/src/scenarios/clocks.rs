@@ -206,6 +206,28 @@ fn clock_with_steps_across_restarts_among_two_running_voters_moves_no_timestamp(
     });
 }
 
+#[test]
+fn fast_clock_with_restarts_beside_a_slightly_slow_one_moves_no_timestamp() {
+    run_cluster(3, |simulation, reference, followers| {
+        let faulty = followers[0];
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts[reference].clock.set_error(0.0, -150_000);
+        simulation.run_for_millis(5000);
+        simulation.kill_process(followers[1]);
+        for offset_millis in [150, 400, 900, 1800, 2800] {
+            simulation.kill_process(faulty);
+            simulation.hosts[faulty].clock.set_error(0.0, offset_millis * 1000);
+            simulation.start_hosts(&[faulty]);
+            simulation.run_for_millis(500);
+        }
+        simulation.run_for_millis(3000);
+        simulation.hosts[faulty].clock.set_error(0.0, DAY_MICROS);
+        simulation.run_for_millis(3000);
+        simulation.change_leader(reference, faulty);
+        assert_timestamp_matches_host(simulation, reference);
+    });
+}
+
 fn assert_steps_across_joint_restarts_are_ignored(simulation: &mut Simulation, step_micros: i64) {
     assert_timestamp_is_right(simulation, &[0, 0]);
     for step in 1..=12 {
