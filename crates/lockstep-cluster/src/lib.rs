@@ -34,4 +34,4 @@ pub use config::{ClusterConfig, RaftConfig};
 pub use consensus::StartError;
 pub use node::Node;
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
-pub use write::{ClientConnection, ClientState, HeldTask, TaskRequest};
+pub use write::{ClientConnection, ClientState, HeldTask, Precondition, TaskRequest};

@@ -1,5 +1,6 @@
 //! Task submission (P1), with validation of document payloads while they stream to the cluster.
 
+pub(crate) mod deletion_scope;
 pub(crate) mod id_list;
 
 use std::pin::pin;
@@ -15,7 +16,7 @@ use lockstep_cluster::{ClientState, TaskRequest};
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
-use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, TaskUid};
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, TaskUid};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -255,11 +256,11 @@ impl DocumentUpload<'_> {
 pub(crate) async fn submit_documents(
     api: &Api,
     request: &mut Request,
-    operation: IndexOperation,
+    task: TaskRequest,
     format: DocumentFormat,
     max_payload_bytes: u64,
 ) -> ApiResult {
-    let write = build_pending_write(request, TaskRequest::new(TaskOperation::Index(operation)))?;
+    let write = build_pending_write(request, task)?;
     let declared_bytes = request.body.declared_bytes();
     let document_count = Arc::new(OnceLock::new());
     let mut upload = DocumentUpload {

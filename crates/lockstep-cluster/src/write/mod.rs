@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub(crate) use commands::{fail_task, update_api_key};
 use registrar::Registrar;
 pub(crate) use submitter::Writer;
-pub use submitter::{ClientConnection, ClientState, HeldTask, TaskRequest};
+pub use submitter::{ClientConnection, ClientState, HeldTask, Precondition, TaskRequest};
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;

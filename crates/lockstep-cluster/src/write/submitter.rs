@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::maybe_done;
+use futures::future::{BoxFuture, maybe_done};
 use futures::stream::BoxStream;
 use lockstep_payload::UploadDescriptor;
 use lockstep_runtime::Lane;
@@ -64,6 +64,8 @@ pub struct TaskRequest {
     /// The answer, unless the request repeats one with its idempotency key. For a check against
     /// state that may have changed since the original request.
     pub validation_error: Option<ApiError>,
+    /// Applies only before `ARRIVAL_ORDER_VERSION`.
+    pub precondition: Option<Arc<dyn Precondition>>,
 }
 
 impl TaskRequest {
@@ -80,8 +82,15 @@ impl TaskRequest {
             changes_version_attribute: false,
             first_unapplied_task_uid: None,
             validation_error: None,
+            precondition: None,
         }
     }
+}
+
+/// A check that runs while its write is first in the queue, and blocks the conflicting later writes.
+pub trait Precondition: std::fmt::Debug + Send + Sync {
+    /// No conflicting earlier write has a task above `last_task_uid`. An error refuses the write.
+    fn check_state(&self, last_task_uid: TaskUid) -> BoxFuture<'_, Result<(), ApiError>>;
 }
 
 pub trait ClientConnection: std::fmt::Debug + Send + Sync {
@@ -423,6 +432,48 @@ impl SubmitTask {
         }
     }
 
+    /// Holds the write until `precondition` is decided. Fails only if the write is not registered.
+    async fn check_precondition(
+        &mut self,
+        writer: &Arc<Writer>,
+        precondition: &dyn Precondition,
+    ) -> Result<(), ApiError> {
+        self.submission.intent = Intent::Hold;
+        let result = match self.wait_for_decision(writer).await? {
+            // The leader asks for no confirmation of a held write that reaches it late.
+            WriteStatus::Held(_) if !self.submission.is_confirmed && self.is_abandoned(writer) => {
+                Err(build_abandoned_error())
+            }
+            WriteStatus::Held(Some(last_task_uid)) => {
+                self.hold_position(writer, precondition.check_state(last_task_uid)).await?
+            }
+            _ => Ok(()),
+        };
+        if result.is_err() {
+            self.submission.intent = Intent::Abandon;
+            // Another request with the same idempotency key may have passed the check.
+            if let Ok(WriteStatus::Registered(_)) = self.wait_for_decision(writer).await {
+                return Ok(());
+            }
+        }
+        result
+    }
+
+    /// Repeats the submission of a held write until `future` completes.
+    async fn hold_position<T>(
+        &mut self,
+        writer: &Arc<Writer>,
+        future: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let mut future = pin!(future);
+        loop {
+            if let Ok(output) = timeout(get_poll_interval(&writer.node.config), &mut future).await {
+                return Ok(output);
+            }
+            self.wait_for_decision(writer).await?;
+        }
+    }
+
     async fn register_task(&mut self, writer: &Arc<Writer>) -> Result<TaskSummary, ApiError> {
         self.submission.intent = Intent::Register;
         loop {
@@ -560,12 +611,16 @@ impl Writer {
                 None => generate_request_id(&self.node.replica.context),
             };
             let descriptor = upload.as_ref().map(|upload| upload.descriptor.clone());
-            let details = build_details();
+            let (details, precondition) = (build_details(), request.precondition.clone());
             let mut task =
                 SubmitTask::new(&self.node, request, request_id, arrived_at, descriptor, details)?;
             task.set_last_byte_time(self, Some(last_byte_at));
             task.was_reserved = was_reserved;
             reservation.transfer_position(&mut task);
+            // The version may have been raised during the upload. A reservation cannot be held.
+            if let Some(precondition) = precondition.filter(|_| !self.orders_by_arrival()) {
+                task.check_precondition(self, &*precondition).await?;
+            }
             task.register_task(self).await
         };
         submit.await.map_err(|error| match error.code {
@@ -636,19 +691,14 @@ impl Writer {
             let message = "The `Idempotency-Key` belongs to a task that is already registered.";
             return Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message));
         };
-        let (writer, (release, mut released)) = (self.clone(), oneshot::channel());
+        let (writer, (release, released)) = (self.clone(), oneshot::channel());
         let result = tokio::spawn(async move {
-            loop {
-                match timeout(get_poll_interval(&writer.node.config), &mut released).await {
-                    Ok(Ok(())) => return task.register_task(&writer).await,
-                    Ok(Err(_)) => task.submission.intent = Intent::Abandon,
-                    Err(_) => {}
-                }
-                task.wait_for_decision(&writer).await?;
-                if task.submission.intent == Intent::Abandon {
-                    return Err(build_abandoned_error());
-                }
+            if task.hold_position(&writer, released).await?.is_ok() {
+                return task.register_task(&writer).await;
             }
+            task.submission.intent = Intent::Abandon;
+            task.wait_for_decision(&writer).await?;
+            Err(build_abandoned_error())
         });
         Ok(HeldTask { last_task_uid, release, result })
     }

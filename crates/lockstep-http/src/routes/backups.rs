@@ -186,7 +186,8 @@ pub(super) async fn restore_documents(api: &Api, request: &mut Request, _: &Acce
         full_feed: None,
         version: None,
     };
-    submit_documents(api, request, operation, format, MAX_RESTORED_BODY_BYTES).await
+    let task = TaskRequest::new(TaskOperation::Index(operation));
+    submit_documents(api, request, task, format, MAX_RESTORED_BODY_BYTES).await
 }
 
 /// The body is the payload of the original task, which a node has validated.

@@ -4,10 +4,10 @@ use std::borrow::Cow;
 
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
-use lockstep_index::filter::{check_version_2_deletion, parse_deletion_filter};
+use lockstep_cluster::TaskRequest;
+use lockstep_index::filter::parse_deletion_filter;
 use lockstep_index::{CharsetDecoder, validate_version};
 use lockstep_parameters::{Fields, Parameters};
-use lockstep_runtime::Priority;
 use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, FullFeed, IndexOperation, WriteMethod};
@@ -18,8 +18,9 @@ use crate::auth::{Access, Action};
 use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
+use crate::write::deletion_scope::build_scope_check;
 use crate::write::id_list::{submit_deletion, submit_deletion_body};
-use crate::write::{submit_documents, submit_task};
+use crate::write::{submit_documents, submit_request, submit_task};
 
 pub(super) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 const CSV_CONTENT_TYPE: &str = "text/csv";
@@ -134,23 +135,6 @@ fn check_deletion_filter(filter: &Value, access: &Access) -> ApiResult<()> {
     access.get_excluded_attributes().check_filter(&filter, ErrorCode::InvalidDocumentFilter)
 }
 
-/// Before cluster version 3, refuses a `filter` that would delete more than a search on this node shows.
-async fn check_deletion_scope(api: &Api, index_uid: &str, filter: Value) -> ApiResult<()> {
-    if api.node.read_state(|state| state.cluster_version()) >= 3
-        || !parse_deletion_filter(&filter)?.differs_in_version_2()
-    {
-        return Ok(());
-    }
-    let engine = api.engine.clone();
-    let Some(version) = engine.get_version() else { return Ok(()) };
-    let Ok(index) = version.get_index(index_uid).cloned() else { return Ok(()) };
-    let check =
-        move || engine.run_checked_read(&version, || check_version_2_deletion(&index, &filter));
-    api.node.runtime().run_blocking(Priority::Foreground, check).await.map_err(|error| {
-        api_error!(ErrorCode::Internal, "This node cannot evaluate `filter`: {error}")
-    })?
-}
-
 fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullFeed>> {
     let query = &request.query;
     let deletes_missing = query.read::<bool>("deleteMissing", ErrorCode::InvalidDeleteMissing)?;
@@ -199,9 +183,8 @@ pub(super) async fn write_documents(
     let skip_creation = request.query.read("skipCreation", ErrorCode::InvalidSkipCreation)?;
     let is_update = request.head.method == Method::PUT;
     let full_feed = parse_full_feed(request, access)?;
-    if let Some(filter) = full_feed.as_ref().and_then(|feed| feed.filter.as_deref()) {
-        check_deletion_scope(api, &request.index_uid, filter.into()).await?;
-    }
+    let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
+    let precondition = filter.and_then(|it| build_scope_check(api, &request.index_uid, it.into()));
     let operation = IndexOperation::WriteDocuments {
         index_uid: request.index_uid.clone(),
         method: if is_update { WriteMethod::Update } else { WriteMethod::Replace },
@@ -212,7 +195,8 @@ pub(super) async fn write_documents(
         full_feed,
         version: parse_version_parameter(request)?,
     };
-    submit_documents(api, request, operation, format, api.config.max_payload_bytes).await
+    let task = TaskRequest { precondition, ..TaskRequest::new(TaskOperation::Index(operation)) };
+    submit_documents(api, request, task, format, api.config.max_payload_bytes).await
 }
 
 fn build_id_deletion(request: &Request) -> ApiResult<IndexOperation> {
@@ -242,7 +226,7 @@ pub(super) async fn delete_by_filter(
     let filter_json = filter.to_string();
     let permit = api.parse_budget.acquire_permit(&request.head, filter_json.len()).await;
     check_deletion_filter(&filter, access)?;
-    check_deletion_scope(api, &request.index_uid, filter).await?;
+    let precondition = build_scope_check(api, &request.index_uid, filter);
     drop(permit);
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),
@@ -250,8 +234,8 @@ pub(super) async fn delete_by_filter(
     };
     let details =
         json!({"providedIds": 0, "deletedDocuments": null, "originalFilter": filter_json});
-    submit_task(api, request, TaskOperation::Index(operation), Some(filter_json.into()), details)
-        .await
+    let task = TaskRequest { precondition, ..TaskRequest::new(TaskOperation::Index(operation)) };
+    submit_request(api, request, task, Some(filter_json.into()), details).await
 }
 
 pub(super) async fn delete_all_documents(

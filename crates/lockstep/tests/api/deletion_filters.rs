@@ -55,14 +55,9 @@ async fn cluster_version_2_refuses_a_deletion_of_documents_that_a_search_exclude
     cluster.verify_convergence().await
 }
 
-/// A known issue: see `journal/bug-version-2-deletion-exceeds-search.md`.
 #[tokio::test]
-#[should_panic(expected = "left: (202, ")]
-async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes() {
-    delete_behind_queued_feed().await.unwrap();
-}
-
-async fn delete_behind_queued_feed() -> Result<()> {
+async fn cluster_version_2_checks_a_deletion_against_the_documents_of_queued_writes() -> Result<()>
+{
     let (mut cluster, client) = start_cluster(1, &["--max-cluster-version", "2"]).await?;
     let settings = json!({"filterableAttributes": ["offers.ended"]});
     client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
