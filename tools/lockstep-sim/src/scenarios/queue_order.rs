@@ -8,7 +8,7 @@ use lockstep_cluster::{ClientConnection, TaskRequest};
 use lockstep_tasks::{TaskFilter, TaskOperation};
 use lockstep_types::{ErrorCode, IndexOperation};
 
-use super::client_operations::{SMALL_BYTES, create_request};
+use super::client_operations::{Response, SMALL_BYTES, create_request};
 use super::{HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
 use crate::checker::Write;
 use crate::simulation::Simulation;
@@ -169,28 +169,63 @@ fn delayed_write_does_not_follow_a_later_change_of_the_version_attribute() {
     });
 }
 
-/// The wrong clock leaves the deletion's arrival too uncertain to pass the settings change.
+/// The wrong clock leaves the arrival of the write from `send_write` too uncertain to pass a settings
+/// change, whose body takes `staging_duration`.
+fn assert_write_does_not_follow_later_settings(
+    simulation: &mut Simulation,
+    [leader, submitter]: [usize; 2],
+    staging_duration: Duration,
+    send_write: fn(&Simulation, usize) -> Response,
+) {
+    simulation.checker.lock().has_wall_clock_errors = true;
+    simulation.hosts[submitter].clock.set_error(0.0, 600_000);
+    simulation.router.lock().link_delays.insert((submitter, leader), Duration::from_millis(400));
+    simulation.run_for_millis(10_000);
+    let write = send_write(simulation, submitter);
+    simulation.run_for_millis(60);
+    let index_uid = VALID_INDEX.into();
+    let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
+    let request = TaskRequest::new(TaskOperation::Index(operation));
+    let (request, body) = simulation.record_request(request, 1, SMALL_BYTES);
+    let body = futures::stream::once(async move {
+        tokio::time::sleep(staging_duration).await;
+        Ok(body.unwrap())
+    });
+    let settings = simulation.submit_stream(leader, request, Box::pin(body));
+    let uids = [write, settings].map(|write| simulation.wait_for_uid(&write));
+    assert!(matches!(uids, [Ok(1), Ok(2)] | [Err(ErrorCode::NoQuorum), Ok(1)]), "{uids:?}");
+}
+
 #[test]
 fn delayed_deletion_does_not_follow_a_later_settings_change_that_it_cannot_pass() {
     run_scenario(|simulation, leader, followers| {
-        simulation.checker.lock().has_wall_clock_errors = true;
-        simulation.hosts[followers[0]].clock.set_error(0.0, 600_000);
-        let delay = Duration::from_millis(400);
-        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
-        simulation.run_for_millis(10_000);
-        let deletion = simulation.send_deletion(followers[0]);
-        simulation.run_for_millis(60);
-        let index_uid = VALID_INDEX.into();
-        let operation = IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
-        let request = TaskRequest::new(TaskOperation::Index(operation));
-        let (request, body) = simulation.record_request(request, 1, SMALL_BYTES);
-        let body = futures::stream::once(async move {
-            tokio::time::sleep(delay * 5 / 4).await;
-            Ok(body.unwrap())
-        });
-        let settings = simulation.submit_stream(leader, request, Box::pin(body));
-        let uids = [deletion, settings].map(|write| simulation.wait_for_uid(&write));
-        assert!(matches!(uids, [Ok(1), Ok(2)] | [Err(ErrorCode::NoQuorum), Ok(1)]), "{uids:?}");
+        assert_write_does_not_follow_later_settings(
+            simulation,
+            [leader, followers[0]],
+            Duration::from_millis(500),
+            Simulation::send_deletion,
+        );
+    });
+}
+
+/// The deletion has the scope and the cost of a large full feed.
+#[test]
+fn delayed_large_write_does_not_deadlock_with_a_later_settings_change() {
+    run_cluster(3, |simulation, leader, followers| {
+        let send_feed = |simulation: &Simulation, index| {
+            let operation = IndexOperation::DeleteDocumentsByFilter {
+                index_uid: VALID_INDEX.into(),
+                version: None,
+            };
+            let request = TaskRequest::new(TaskOperation::Index(operation));
+            simulation.send_request(index, request, 1, 8 << 20)
+        };
+        assert_write_does_not_follow_later_settings(
+            simulation,
+            [leader, followers[0]],
+            5 * LEASE_DURATION,
+            send_feed,
+        );
     });
 }
 

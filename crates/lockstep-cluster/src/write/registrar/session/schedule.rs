@@ -195,6 +195,8 @@ impl<'a> Session<'a> {
         let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
         let needs_listing =
             !is_listed && (decision.is_blocked || self.entries[offset].position.is_slow);
+        let is_check_deferred =
+            self.entries[offset].work.inversion_check.as_ref().is_some_and(|it| it.job.is_none());
         match self.entries[offset].work.stage {
             // It is deferred, and will be refused unless a position becomes free.
             Stage::Unstored(_) if needs_listing && allowance.listing_count == 0 => {}
@@ -204,6 +206,8 @@ impl<'a> Session<'a> {
                 self.start_storing(offset);
             }
             Stage::Unprepared if self.entries[offset].work.awaited_change.is_some() => {}
+            // The check waits for a settings change, which needs the index that a preparation owns.
+            Stage::Unprepared if is_check_deferred => {}
             Stage::Unprepared if is_first => self.start_preparing(offset, decision.has_waiters),
             _ => {}
         }
