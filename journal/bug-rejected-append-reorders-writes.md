@@ -10,7 +10,7 @@ answers again. The session read the results in order, so an earlier uncommitted 
 525 ms. Meanwhile it proposed the second write.
 
 **Fix.** `append_commands` waits until Raft has handled the call, and fails if it was rejected. The session then
-ends, and the next one orders the writes again.
+ends, and the next one orders the writes again. It now [repeats the append](bug-expired-lease-restarts-write-queue.md) first.
 
 **Rejected.** `preceding_request_id` fences only queued writes. openraft's precondition on the last log id would
 fail whenever another component appends an entry.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{HOST_COUNT, LEASE_DURATION, list_links, run_scenario};
+use super::{HOST_COUNT, LEASE_DURATION, list_links, run_cluster, run_scenario};
 use crate::simulation::Simulation;
 
 #[test]
@@ -202,5 +202,26 @@ fn retained_payloads_leave_a_nearly_full_journal_one_at_a_time() {
         simulation.start_hosts(&followers[..1]);
         simulation.run_for_millis(5000);
         assert_sequential_moves(simulation, followers[0]);
+    });
+}
+
+/// With a round trip above half of `leader_lease`, that lease expires before each heartbeat's reply.
+#[test]
+fn queue_advances_although_the_leader_lease_expires_between_heartbeats() {
+    run_cluster(2, |simulation, leader, followers| {
+        let links = [(leader, followers[0]), (followers[0], leader)];
+        for delay in [60, 70, 80, 90].map(Duration::from_millis) {
+            simulation.router.lock().link_delays.extend(links.map(|link| (link, delay)));
+            simulation.run_for_millis(3000);
+            let feeds = Vec::from_iter((0..20).map(|_| {
+                simulation.run_for_millis(100);
+                simulation.send_compressed_feed(followers[0], delay, true)
+            }));
+            let duration = simulation.wait_until(|_| feeds.iter().all(|feed| feed.get().is_some()));
+            let uids = Vec::from_iter(feeds.iter().map(|feed| simulation.wait_for_uid(feed)));
+            assert!(uids.iter().all(Result::is_ok), "{delay:?}: {uids:?}");
+            assert!(uids.iter().flatten().is_sorted(), "{delay:?}: {uids:?}");
+            assert!(duration < Duration::from_secs(20), "{delay:?}: the queue took {duration:?}");
+        }
     });
 }

@@ -44,6 +44,10 @@ const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same if that submitter has long been dead. A retry on another node may have joined the write.
 const DEAD_SUBMITTER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// How long a rejected append is repeated. It is measured on the boot clock and is below `MAX_PAUSE`,
+/// so a leader that was paused repeats none.
+const APPEND_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// For this many heartbeat intervals a new leader only sorts new writes. Those that waited for it
 /// are repeated after one interval.
 const SORTING_HEARTBEAT_COUNT: u32 = 3;
@@ -166,12 +170,25 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Repeats an append that Raft has rejected, which leaves nothing in the log. The leader's lease
+    /// can expire between any two heartbeats, and a new session would discard the progress of every
+    /// write.
     async fn append_commands(&mut self) -> Result<(), ConsensusError> {
         if self.commands.is_empty() {
             return Ok(());
         }
         let (commands, proposals): (Vec<_>, Vec<_>) = self.commands.drain(..).unzip();
-        let results = self.registrar.context.consensus.append_commands(self.term, commands).await?;
+        let Registrar { config, context, .. } = self.registrar;
+        let deadline = context.get_time() + APPEND_RETRY_TIMEOUT;
+        let results = loop {
+            match context.consensus.append_commands(self.term, commands.clone()).await {
+                Err(ConsensusError::NotLeader) => sleep(config.raft.heartbeat_interval / 5).await,
+                result => break result?,
+            }
+            if context.get_time() >= deadline {
+                return Err(ConsensusError::NotLeader);
+            }
+        };
         for (proposal, result) in proposals.into_iter().zip(results) {
             self.proposals.push_back(result.map(|result| (proposal, result)).boxed());
         }
