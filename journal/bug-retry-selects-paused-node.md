@@ -14,4 +14,4 @@ node is probed and ranked too. A restarting node therefore also precedes a pause
 **Test.** `a_retry_returns_to_the_failed_node_if_the_other_is_paused`.
 
 **Cost.** One more probe, of at most 3 s, when no other node responds. A node whose health check always takes over 3 s
-gets no retry while another URL responds or refuses connections.
+gets no retry while another URL responds, and [at first got none beside a dead one](bug-command-prefers-dead-url.md).

@@ -13,3 +13,6 @@ for ids are unchanged.
 `an_integer_beside_text_keeps_the_decimals_of_its_format_unless_it_is_an_id`. Both failed without the fix.
 
 **Cost.** A sheet whose ids or `:string` columns have such a format is converted a second time.
+
+**Negative numbers.** Another model tester found `-1400` beside `14.00`. They are now padded too, and the first test
+has them.

@@ -113,7 +113,7 @@ impl ClientConnection for WriteConnection {
     }
 
     fn has_later_bytes(&self) -> bool {
-        has_unread_bytes(self.state.socket) || self.state.boundaries.lock().has_later_bytes()
+        count_unread_bytes(self.state.socket) > 0 || self.state.boundaries.lock().has_later_bytes()
     }
 
     fn get_max_request_age(&self) -> Duration {
@@ -125,11 +125,11 @@ impl ClientConnection for WriteConnection {
     }
 }
 
-fn has_unread_bytes(socket: RawFd) -> bool {
+pub(crate) fn count_unread_bytes(socket: RawFd) -> u64 {
     let mut unread_bytes: libc::c_int = 0;
     // SAFETY: `FIONREAD` writes one `c_int`, and fails for an invalid descriptor.
     unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut unread_bytes) };
-    unread_bytes > 0
+    unread_bytes as u64
 }
 
 #[derive(Default)]
@@ -199,6 +199,17 @@ mod tests {
         assert!(!connection.has_later_bytes());
         client.write_all(b"GET").unwrap();
         assert!(connection.has_later_bytes());
+    }
+
+    #[test]
+    fn a_feed_has_not_arrived_while_its_socket_holds_less_than_its_rest() {
+        let (entry, _) = crate::connections::ConnectionTable::default().add_connection(-1);
+        entry.state.record_read(b"PUT / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n");
+        std::thread::sleep(Duration::from_millis(20));
+        let read_at = Instant::now();
+        (0..2).for_each(|_| entry.state.record_read(&vec![b' '; 500_000]));
+        let age = WriteConnection::new(entry.state.clone()).get_max_request_age();
+        assert!(age <= read_at.elapsed(), "{age:?}");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::Instant;
 
-use crate::client_socket::ClientSocket;
+use crate::client_socket::{ClientSocket, count_unread_bytes};
 use crate::request_boundaries::RequestBoundaries;
 
 /// How long a new connection may take to send its first request before it can be evicted.
@@ -21,6 +21,8 @@ const MAX_HANDSHAKE_DURATION: Duration = Duration::from_secs(10);
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// One search for idle connections evicts up to this share of the limit, which amortizes its cost.
 const EVICTION_DIVISOR: usize = 32;
+/// More than a TLS session reads from its socket ahead of the plaintext.
+const MAX_TLS_BUFFER_BYTES: u64 = 128 << 10;
 
 /// The order breaks ties between candidates for eviction.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +68,15 @@ pub(crate) struct BusyGuard(Arc<ConnectionState>);
 
 impl ConnectionState {
     pub(crate) fn record_read(&self, bytes: &[u8]) {
-        self.boundaries.lock().record_read(bytes);
+        let mut boundaries = self.boundaries.lock();
+        boundaries.record_read(bytes);
+        if let Some(min_bytes) = boundaries.get_remaining_bytes().checked_sub(MAX_TLS_BUFFER_BYTES)
+        {
+            let now = std::time::Instant::now();
+            if count_unread_bytes(self.socket) < min_bytes {
+                boundaries.record_missing_end(now);
+            }
+        }
     }
 
     pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {

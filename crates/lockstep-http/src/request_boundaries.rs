@@ -32,7 +32,9 @@ pub(crate) struct RequestBoundaries {
     response_count: u64,
     /// Whether any byte follows the last complete request.
     has_partial_request: bool,
-    /// The time of the first read since the socket was last empty.
+    /// Since when the first bytes may have waited in the listen backlog, until they are read.
+    pub backlog_since: Option<Instant>,
+    /// The time of the first read since the socket last lacked the end of the request.
     reading_since: Option<Instant>,
     /// `reading_since` at the end of the first request without a response, if that end was read
     /// after the previous response.
@@ -41,7 +43,8 @@ pub(crate) struct RequestBoundaries {
 
 impl RequestBoundaries {
     pub fn record_read(&mut self, mut bytes: &[u8]) {
-        self.reading_since.get_or_insert_with(Instant::now);
+        self.reading_since
+            .get_or_insert_with(|| self.backlog_since.take().unwrap_or_else(Instant::now));
         while !bytes.is_empty() {
             self.has_partial_request = true;
             if let Section::Data { remaining_bytes, is_chunk } = self.section {
@@ -65,6 +68,16 @@ impl RequestBoundaries {
             }
             bytes = rest;
         }
+    }
+
+    /// Returns a lower bound of the bytes that the request in progress lacks.
+    pub fn get_remaining_bytes(&self) -> u64 {
+        if let Section::Data { remaining_bytes, .. } = self.section { remaining_bytes } else { 0 }
+    }
+
+    /// Records that the end of the request in progress had not arrived at `time`.
+    pub fn record_missing_end(&mut self, time: Instant) {
+        self.reading_since = Some(time);
     }
 
     pub fn record_empty_socket(&mut self) {

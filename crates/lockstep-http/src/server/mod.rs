@@ -20,6 +20,7 @@ use tokio_util::task::TaskTracker;
 
 use self::connection::Connection;
 pub use self::tls::TlsAcceptor;
+use crate::client_socket::count_unread_bytes;
 use crate::config::MAX_REFUSED_CONNECTION_COUNT;
 use crate::connections::Capacity;
 use crate::{Api, HttpConfig};
@@ -61,11 +62,17 @@ impl Server {
         let tasks = TaskTracker::new();
         let close_signal = CancellationToken::new();
         let mut shutdown = pin!(shutdown);
-        let spawn_connection = |stream: TcpStream, capacity| {
+        let spawn_connection = |stream: TcpStream, capacity, backlog_since: Option<Instant>| {
             // A connection above the limit is not in the table, and gets one refusal.
             let (entry, registration) = (capacity == Capacity::Available)
                 .then(|| api.connections.add_connection(stream.as_raw_fd()))
                 .unzip();
+            // With TLS, no request precedes the handshake.
+            if let Some(entry) = entry.as_ref().filter(|_| self.tls_acceptor.is_none())
+                && count_unread_bytes(stream.as_raw_fd()) > 0
+            {
+                entry.state.boundaries.lock().backlog_since = backlog_since.map(Instant::into_std);
+            }
             // A child token keeps connections from contending on one lock.
             let connection =
                 Connection { api: api.clone(), entry, close_signal: close_signal.child_token() };
@@ -76,11 +83,24 @@ impl Server {
             };
             api.executor.spawn_task(tasks.track_future(serving)).detach();
         };
+        // The time of the first `accept` since the backlog was last empty.
+        let mut backlog_since = None;
         loop {
+            let accept = std::future::poll_fn(|context| {
+                let result = listener.poll_accept(context);
+                if result.is_ready() {
+                    backlog_since.get_or_insert_with(Instant::now);
+                } else if tokio::task::coop::has_budget_remaining() {
+                    backlog_since = None;
+                }
+                result
+            });
             tokio::select! {
                 () = &mut shutdown => break,
-                accepted = listener.accept() => match accepted {
-                    Ok((stream, _)) => spawn_connection(stream, wait_for_capacity(&api, &tasks).await),
+                accepted = accept => match accepted {
+                    Ok((stream, _)) => {
+                        spawn_connection(stream, wait_for_capacity(&api, &tasks).await, backlog_since);
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an HTTP connection");
                         sleep(Duration::from_millis(100)).await;
@@ -94,7 +114,7 @@ impl Server {
             let Ok(capacity) = timeout_at(deadline, wait_for_capacity(&api, &tasks)).await else {
                 break;
             };
-            spawn_connection(stream, capacity);
+            spawn_connection(stream, capacity, backlog_since);
         }
         tasks.close();
         let _ = timeout_at(deadline.min(Instant::now() + IDLE_CLOSE_DELAY), tasks.wait()).await;

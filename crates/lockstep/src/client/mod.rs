@@ -9,8 +9,8 @@ pub mod restore_index;
 mod status;
 pub mod tasks;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
@@ -22,6 +22,7 @@ use serde_json::Value;
 use crate::secret::MasterKeyOptions;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_PROBE_TIMEOUT_FACTOR: u32 = 16;
 
 #[derive(clap::Args)]
 pub struct ConnectionOptions {
@@ -62,6 +63,8 @@ pub struct Client {
     /// The node for the next request, modulo the number of `urls`. It only increases, so concurrent
     /// failures of one node skip no other.
     url_index: AtomicUsize,
+    /// Doubles after each round of probes with a timeout and no response, so that a slow node is found.
+    probe_timeout_factor: AtomicU32,
     key: Option<String>,
     requires_fresh_reads: bool,
 }
@@ -80,7 +83,14 @@ impl Client {
 
     pub fn with_key(urls: Vec<reqwest::Url>, key: Option<String>) -> Result<Self> {
         let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
-        Ok(Self { http, urls, url_index: AtomicUsize::new(0), key, requires_fresh_reads: false })
+        Ok(Self {
+            http,
+            urls,
+            url_index: AtomicUsize::new(0),
+            probe_timeout_factor: AtomicU32::new(1),
+            key,
+            requires_fresh_reads: false,
+        })
     }
 
     /// Makes a node answer 503 instead of a stale read.
@@ -104,11 +114,18 @@ impl Client {
     /// Directs later requests to another node than the one at `failed_index`, even if only that one is
     /// fresh. It remains a candidate only if no other node responds.
     pub async fn skip_failed_url(&self, failed_index: usize) {
-        let retry_index = failed_index + self.urls.len();
+        let (retry_index, started_at) = (failed_index + self.urls.len(), Instant::now());
+        let factor = self.probe_timeout_factor.load(Ordering::Relaxed);
         let mut best = self.find_best_url(failed_index + 1..retry_index).await;
         if best.0 > ProbeResult::NotFresh {
             best = best.min(self.find_best_url(retry_index..retry_index + 1).await);
         }
+        let next_factor = match best.0 {
+            ProbeResult::Fresh | ProbeResult::NotFresh => 1,
+            _ if started_at.elapsed() < PROBE_TIMEOUT * factor => factor,
+            _ => MAX_PROBE_TIMEOUT_FACTOR.min(factor * 2),
+        };
+        self.probe_timeout_factor.store(next_factor, Ordering::Relaxed);
         self.url_index.fetch_max(best.1, Ordering::Relaxed);
     }
 
@@ -129,7 +146,8 @@ impl Client {
 
     async fn probe_node(&self, index: usize) -> ProbeResult {
         let probe = self.build_request(index, Method::GET, "/health/fresh");
-        match probe.timeout(PROBE_TIMEOUT).send().await {
+        let timeout = PROBE_TIMEOUT * self.probe_timeout_factor.load(Ordering::Relaxed);
+        match probe.timeout(timeout).send().await {
             Ok(response) if response.status().is_success() => ProbeResult::Fresh,
             Ok(_) => ProbeResult::NotFresh,
             Err(error) if error.is_timeout() => ProbeResult::Timeout,

@@ -296,3 +296,36 @@ async fn pipelined_request_does_not_postdate_a_write_that_waits_for_its_key() ->
     assert_eq!(read_final_price(&client).await?, 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn pipelined_request_does_not_postdate_a_write_in_the_listen_backlog() -> Result<()> {
+    let (cluster, client) = start_cluster(3, &["--max-connections", "32"]).await?;
+    load_parts(&client).await?;
+    let leader = cluster.wait_for_leader().await?;
+    let (client, follower) = (cluster.get_client(leader), cluster.get_client((leader + 1) % 3));
+    let upload_head = format!(
+        "PUT /indexes/other/documents HTTP/1.1\r\nHost: test\r\nContent-Type: {JSON}\r\n\
+         Authorization: Bearer {MASTER_KEY}\r\nContent-Length: 10\r\n\r\n"
+    );
+    // Unfinished uploads fill the connection table, and silent clients the slots for refusals.
+    let mut others = Vec::new();
+    for (head, count) in [(upload_head.as_str(), 32), ("", 300)] {
+        for _ in 0..count {
+            let mut stream = open_connection(&follower).await?;
+            stream.write_all(head.as_bytes()).await?;
+            others.push(stream);
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut stream = send_price(&follower, 1).await?;
+    sleep(Duration::from_millis(200)).await;
+    let later = json!([{"id": 1, "price": 2}]).to_string();
+    assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
+    sleep(Duration::from_millis(50)).await;
+    // On a slow machine the node may already have refused and closed the connection.
+    stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await.ok();
+    drop(others);
+    let status = read_status(&mut stream).await.ok();
+    assert_eq!(read_final_price(&client).await?, 2, "the earlier write got {status:?}");
+    Ok(())
+}

@@ -1,5 +1,7 @@
 //! The archive of `backup --follow`, and the mistakes that it undoes.
 
+use std::time::Duration;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
@@ -415,4 +417,31 @@ async fn a_retry_returns_to_the_failed_node_if_the_other_is_paused() -> Result<(
         }
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_retry_reaches_a_slow_node_if_the_other_is_dead() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    cluster.terminate_node(0).await?;
+    let slow = TcpListener::bind("127.0.0.1:0").await?;
+    let urls = format!("http://{},{}", slow.local_addr()?, cluster.get_client(0).url);
+    let wait_for_request = async {
+        loop {
+            let (mut connection, mut line) =
+                (BufReader::new(slow.accept().await?.0), String::new());
+            connection.read_line(&mut line).await.ok();
+            if line.starts_with("POST") {
+                return Ok(());
+            }
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(3300)).await;
+                connection.write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n").await
+            });
+        }
+    };
+    let arguments = ["backup", &get_backup_path(&cluster), "--url", &urls];
+    tokio::select! {
+        result = tokio::time::timeout(Duration::from_secs(90), wait_for_request) => result?,
+        _ = cluster.run_command(&arguments) => anyhow::bail!("the slow node got no request"),
+    }
 }

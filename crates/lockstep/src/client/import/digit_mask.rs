@@ -176,7 +176,8 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
 /// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
 /// integer gets decimals only if the format also has leading zeros.
 pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
-    let value = number.parse().ok().filter(|value: &f64| value.is_sign_positive())?;
+    let value = number.parse().ok()?;
+    let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
     let section = parse_sections(format_code).into_iter().find(|it| it.accepts_number(value))?;
     let count_zeros = |tokens: &[Token]| {
         tokens.iter().try_fold(0, |count, token| match token {
@@ -190,7 +191,7 @@ pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
     let fraction_width = count_zeros(&section.tokens[point + 1..])?;
     let is_mask = integer_width > 1 && fraction_width > 0;
     let (integer, fraction) = number.split_once('.').or(is_mask.then_some((number, "")))?;
-    Some(format!("{integer:0>integer_width$}.{fraction:0<fraction_width$}"))
+    Some(format!("{sign}{integer:0>integer_width$}.{fraction:0<fraction_width$}"))
 }
 
 /// Returns `text` as a sheet shows it, if a format such as `"SKU-"@` adds letters or digits.

@@ -1,0 +1,15 @@
+# A pipelined request postdated a write in the listen backlog
+
+**Found by.** An independent model tester of [the earlier fix](bug-unread-connection-postdates-write.md).
+
+**How it showed.** At `--max-connections`, a price waited in the backlog, a later one was acknowledged, and
+the first client pipelined a request. The earlier price won in 12 of 12 rounds.
+
+**Cause.** The uncertainty began with the first read, after the wait for a free connection.
+
+**Fix.** If a plain connection already has bytes when it is admitted, they may have arrived at any time since
+the backlog was last empty.
+
+**Test.** `pipelined_request_does_not_postdate_a_write_in_the_listen_backlog` failed without the fix.
+
+**Cost.** One `ioctl` for each plain connection, not measured.

@@ -1,0 +1,16 @@
+# A feed with a pipelined request was refused for a change during its upload
+
+**Found by.** An independent model tester of [the fix](bug-unread-connection-postdates-write.md) that caused
+it.
+
+**How it showed.** A 120 MB feed got 503 in 3 of 22 rounds, for a change that was acknowledged up to 0.46 s
+before its last byte.
+
+**Cause.** The socket was never empty while the client sent faster than the node read.
+
+**Fix.** The uncertainty also restarts at each read after which the socket holds less than the rest of the
+body, with a margin of 128 KiB for TLS. A chunked body gains this only from larger chunks.
+
+**Test.** `a_feed_has_not_arrived_while_its_socket_holds_less_than_its_rest` failed without the fix.
+
+**Cost.** One `ioctl` for each read of a body above 128 KiB, not measured.
