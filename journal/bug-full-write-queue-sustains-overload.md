@@ -59,9 +59,39 @@ another run of 47 s its backlog grew to 2,461. Runs vary too much to show the ga
 
 **Cost.** One new message type. A write in a shared poll gets its response one round trip later.
 
-**Open.** With 48 clients that wait for their responses, the same core registers 120 writes a second. Beside 1,000 clients
-that repeat refused writes, it registered 10 to 50. The remaining profile is flat. Each refusal calls the leader, which
+**Refusals.** With 48 clients that wait for their responses, the same core registers 120 writes a second. Beside 1,000 clients
+that repeat refused writes, it registered 10 to 50. The remaining profile is flat. Each refusal called the leader, which
 alone knows whether the write conflicts, repeats a task or joins a queued write, so a refusal on the receiving node would
-also hit writes that pass today. `message_rate_does_not_grow_with_the_refusals_of_a_full_queue` is expected to fail.
+also hit writes that pass today.
 A trace of the queue's head found no long inversion checks. It found feeds that are prepared repeatedly, and small writes
 that wait for a new cost estimate. The remaining difference from the release is not explained.
+
+## Third round
+
+**Cause.** Each refused write had its own attempt and an entry on the leader, and with a key also a heartbeat round.
+In a profile of 4d402fb, the `cluster` threads took 59% of the nodes' CPU time.
+
+**Fix.** From cluster version 3, while its log lists 896 or more writes, a node names its new writes to the queued indexes
+in one `write.capacity`. The leader refuses those that need a position and would get none. It never refuses one whose
+key has a task or an entry. Every other write is submitted as before, as are all writes if the call fails.
+
+With a burst of 3,000, the three builds ran side by side on rotating cores, at a load average of about 45:
+
+| Build | Unacknowledged writes after about 76 s, in each run |
+| --- | --- |
+| 60ca6d0 (release) | 1,658 / 0 / 3,102 |
+| 4d402fb | 3,108 / 3,276 / 3,744 |
+| 6d7c79d with this fix | 2,234 / 0 / 3,135 |
+
+The last row includes the other commits after 4d402fb, so it does not show the gain of this fix by itself.
+
+**Test.** `message_rate_does_not_grow_with_the_refusals_of_a_full_queue` and
+`full_queue_refuses_no_retry_of_a_registered_or_queued_write`.
+
+**Cost.** One new message type. Behind a nearly full queue, a write takes up to two more calls of the leader. A full queue
+refuses a document write to a queued index without reading its ids, which it used to read if the write was deferred.
+
+**Open.** In two of the three runs, registration stopped for 6 to 11 s without an election, and writes then got 500.
+4d402fb has such stalls too. They began after clients had timed out at 30 s and retried, and the core stayed busy.
+The cause is not determined, and no test reproduces it. One candidate is that `Session::run` drains its arrivals and
+polls without a bound before the next pass.

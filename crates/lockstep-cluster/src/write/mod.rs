@@ -6,6 +6,7 @@
 
 mod arrival_time;
 mod batching;
+mod capacity_check;
 mod commands;
 mod entry;
 mod messages;
@@ -32,14 +33,17 @@ pub(crate) fn start_writer(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> 
     let writer = Arc::new(Writer {
         node: node.clone(),
         registrar,
+        capacity_check: Default::default(),
         shared_poll: Default::default(),
         stalled_uploads: Default::default(),
     });
     node.leader_calls.register_service::<submitter::SubmitTask>(&writer);
     node.leader_calls.register_service::<shared_poll::PollWrites>(&writer);
+    node.leader_calls.register_service::<capacity_check::CheckCapacity>(&writer);
     node.leader_calls.register_service::<commands::SubmitCommand>(node);
     node.leader_calls.register_service::<commands::FailTaskWithKey>(node);
     tasks.spawn_with(&writer, async |writer| writer.registrar.run().await);
     tasks.spawn_with(&writer, async |writer| writer.shared_poll.run_polls(&writer).await);
+    tasks.spawn_with(&writer, async |writer| writer.capacity_check.run_checks(&writer).await);
     writer
 }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout};
 use super::arrival_time::{
     ARRIVAL_ORDER_VERSION, ArrivalStamp, MAX_CONCURRENT_INTERVAL, RetryDelay,
 };
+use super::capacity_check::CapacityCheck;
 use super::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_clock_drift_error,
     get_poll_interval,
@@ -544,6 +545,7 @@ impl Drop for Reservation<'_> {
 pub(crate) struct Writer {
     pub node: Arc<NodeContext>,
     pub(super) registrar: Registrar,
+    pub(super) capacity_check: CapacityCheck,
     pub(super) shared_poll: SharedPoll,
     pub(super) stalled_uploads: StalledUploads,
 }
@@ -616,6 +618,9 @@ impl Writer {
                 SubmitTask::new(&self.node, request, request_id, arrived_at, descriptor, details)?;
             task.set_last_byte_time(self, Some(last_byte_at));
             task.was_reserved = was_reserved;
+            if reservation.task.is_none() {
+                self.capacity_check.check_write(self, &task.submission).await?;
+            }
             reservation.transfer_position(&mut task);
             // The version may have been raised during the upload. A reservation cannot be held.
             if let Some(precondition) = precondition.filter(|_| !self.orders_by_arrival()) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lockstep_cluster::TaskRequest;
 use lockstep_tasks::MAX_QUEUED_WRITE_COUNT;
 use lockstep_types::ErrorCode;
 
@@ -96,18 +97,49 @@ fn full_queue_stores_no_payload_of_a_refused_write() {
     });
 }
 
-/// A known issue. Only the leader can tell whether a write conflicts with a queued one.
 #[test]
-#[should_panic(expected = "each refusal calls the leader")]
 fn message_rate_does_not_grow_with_the_refusals_of_a_full_queue() {
     run_scenario(|simulation, leader, followers| {
         let _held = simulation.hold_deletion(leader);
         simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 1);
         let idle_rate = simulation.measure_messages_per_second();
-        for _ in 0..500 {
-            simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
-        }
+        let writes = Vec::from_iter((0..500).map(|number| {
+            let idempotency_key = (number % 2 == 0).then(|| format!("refused-{number}"));
+            let request = TaskRequest { idempotency_key, ..create_request() };
+            simulation.send_request(followers[0], request, 1, SMALL_BYTES)
+        }));
         let rate = simulation.measure_messages_per_second();
         assert!(rate < idle_rate + 100, "each refusal calls the leader");
+        for write in &writes {
+            assert_eq!(simulation.wait_for_uid(write), Err(ErrorCode::TooManyRequests));
+        }
+    });
+}
+
+#[test]
+fn full_queue_refuses_no_retry_of_a_registered_or_queued_write() {
+    run_scenario(|simulation, leader, followers| {
+        let [registered, queued] = ["registered", "queued"].map(|key| {
+            let request = TaskRequest { idempotency_key: Some(key.into()), ..create_request() };
+            simulation.record_request(request, 1, SMALL_BYTES)
+        });
+        let original =
+            simulation.submit_request(leader, registered.0.clone(), registered.1.clone());
+        assert_eq!(simulation.wait_for_uid(&original), Ok(1));
+        let held = simulation.hold_deletion(leader);
+        simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 2);
+        let original = simulation.submit_request(followers[0], queued.0.clone(), queued.1.clone());
+        simulation.wait_for_queue_length(followers[1], MAX_QUEUED_WRITE_COUNT);
+        let retries = [registered, queued].map(|(request, _)| {
+            let write_id = request.custom_metadata.unwrap().parse().unwrap();
+            let (request, body) = simulation.checker.lock().writes.begin_attempt(write_id);
+            simulation.submit_request(followers[1], request, body)
+        });
+        assert_eq!(simulation.wait_for_uid(&retries[0]), Ok(1));
+        simulation.run_for_millis(1000);
+        drop(held);
+        let expected = Ok(MAX_QUEUED_WRITE_COUNT as u64);
+        assert_eq!(simulation.wait_for_uid(&original), expected);
+        assert_eq!(simulation.wait_for_uid(&retries[1]), expected);
     });
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::session::{PendingPoll, Session};
 use super::arrival_time::ARRIVAL_ORDER_VERSION;
+use super::capacity_check::{NewWrite, Refusals};
 use super::entry::{Arrival, Outcome};
 use super::messages::{Intent, Submission, WriteStatus, get_poll_interval};
 use super::pause::{MAX_PAUSE, PauseDetector};
@@ -57,6 +58,12 @@ impl PayloadIds {
     }
 }
 
+/// A submitter's query about many writes.
+enum Poll {
+    QueuedWrites(PendingPoll),
+    NewWrites(Vec<NewWrite>, oneshot::Sender<Refusals>),
+}
+
 pub(crate) struct Registrar {
     pub(super) config: Arc<ClusterConfig>,
     pub(super) context: Arc<ReplicaContext>,
@@ -66,8 +73,8 @@ pub(crate) struct Registrar {
     submitters: SubmitterMonitor,
     sender: mpsc::UnboundedSender<Arrival>,
     receiver: Mutex<mpsc::UnboundedReceiver<Arrival>>,
-    poll_sender: mpsc::UnboundedSender<PendingPoll>,
-    poll_receiver: Mutex<mpsc::UnboundedReceiver<PendingPoll>>,
+    poll_sender: mpsc::UnboundedSender<Poll>,
+    poll_receiver: Mutex<mpsc::UnboundedReceiver<Poll>>,
 }
 
 impl Registrar {
@@ -212,11 +219,29 @@ impl Registrar {
         request_ids: BTreeSet<RequestId>,
     ) -> Result<BTreeSet<RequestId>, AttemptError> {
         let (responder, response) = oneshot::channel();
-        drop(self.poll_sender.send(PendingPoll { request_ids, responder }));
+        drop(self.poll_sender.send(Poll::QueuedWrites(PendingPoll { request_ids, responder })));
         match timeout(get_poll_interval(&self.config), response).await {
             Ok(released_ids) => released_ids.map_err(|_| AttemptError::NotLeader),
             Err(_) => Ok(BTreeSet::new()),
         }
+    }
+
+    /// Runs one attempt of a `CheckCapacity`.
+    pub(super) async fn check_capacity(
+        &self,
+        writes: Vec<NewWrite>,
+        term: u64,
+    ) -> Result<Refusals, AttemptError> {
+        let (responder, response) = oneshot::channel();
+        drop(self.poll_sender.send(Poll::NewWrites(writes, responder)));
+        let Ok(Ok(refusals)) = timeout(self.config.raft.election_timeout, response).await else {
+            return Err(AttemptError::NotLeader);
+        };
+        if refusals.iter().any(Option::is_some) {
+            // A deposed leader may lack the task of an earlier request with a client's key.
+            self.context.consensus.confirm_leadership(term).await?;
+        }
+        Ok(refusals)
     }
 
     pub(super) fn build_start_batch(&self, timestamp: TimestampMicros) -> Command {

@@ -1,5 +1,7 @@
 //! The leader's side of [`crate::write::shared_poll`].
 
+mod capacity;
+
 use std::collections::BTreeSet;
 
 use lockstep_tasks::RequestId;
@@ -9,6 +11,7 @@ use tokio::time::Instant;
 use super::Session;
 use crate::write::entry::{Entry, Listing, Work};
 use crate::write::messages::Intent;
+use crate::write::registrar::Poll;
 
 /// A `PollWrites` that is not yet answered.
 pub(in crate::write) struct PendingPoll {
@@ -28,7 +31,13 @@ impl Work {
 }
 
 impl Session<'_> {
-    pub(super) fn handle_poll(&mut self, poll: PendingPoll) {
+    pub(super) fn handle_poll(&mut self, poll: Poll) {
+        let poll = match poll {
+            Poll::QueuedWrites(poll) => poll,
+            Poll::NewWrites(writes, responder) => {
+                return drop(responder.send(self.check_capacity(writes)));
+            }
+        };
         let (close_at, now) = (self.get_close_time(), Instant::now());
         let mut released_ids = poll.request_ids.clone();
         for offset in 0..self.entries.len() {
