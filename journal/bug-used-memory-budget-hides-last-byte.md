@@ -16,3 +16,17 @@ tester's script passes.
 
 **Cost.** While the budget is exhausted, each upload can hold its socket's buffer size and 512 KiB outside of
 it. The kernel held most of those bytes before.
+
+## Without `Content-Length`
+
+**Found by.** An independent model tester of the write queue. The same price list still got 503 when it was chunked.
+
+**Cause.** The fix above needs the number of remaining bytes.
+
+**Fix.** A chunked body is read up to 1 MiB ahead without a reservation. The case of a larger one stays open: any chunk
+may be the last, so noticing it takes unbounded memory or a scratch file.
+
+**Tests.** `a_chunked_body_is_read_1_mib_ahead_without_free_memory`. The open case is
+`the_end_of_a_chunked_body_above_1_mib_is_noticed_without_free_memory`.
+
+**Cost.** While the budget is exhausted, each chunked upload can hold 1 MiB outside of it.

@@ -26,6 +26,8 @@ const MAX_READ_AHEAD_BYTES: u32 = 16 << 20;
 const MAX_CHUNKED_READ_AHEAD_BYTES: u32 = 1 << 30;
 /// A larger buffer grows only while half of the memory budget stays free for other work.
 const LARGE_READ_AHEAD_BYTES: u32 = 256 << 20;
+/// What a body of unknown length may buffer while the memory budget is exhausted.
+const MAX_UNRESERVED_BYTES: usize = 1 << 20;
 /// A shorter chunk is copied, because it would keep a read buffer of about this size allocated.
 const MIN_CHUNK_BYTES: u32 = 8 << 10;
 /// The size of a copied chunk's node in the channel, with the padding of both allocations.
@@ -38,6 +40,7 @@ struct BufferedChunk {
     bytes: io::Result<Bytes>,
     _permit: OwnedSemaphorePermit,
     _reservation: Option<MemoryReservation>,
+    _unreserved_permit: Option<OwnedSemaphorePermit>,
 }
 
 pub(super) struct ReadAhead {
@@ -71,6 +74,7 @@ impl ReadAhead {
             None => MAX_CHUNKED_READ_AHEAD_BYTES,
         };
         let capacity = Arc::new(Semaphore::new(max_bytes as usize));
+        let unreserved_capacity = Arc::new(Semaphore::new(MAX_UNRESERVED_BYTES));
         let mut chunks = body.into_data_stream().map_err(io::Error::other);
         while let Some(bytes) = chunks.next().await {
             let (size_bytes, is_error) = (bytes.as_ref().map_or(0, Bytes::len), bytes.is_err());
@@ -96,9 +100,17 @@ impl ReadAhead {
             let reservation = may_be_near_end
                 .then(|| self.memory_budget.try_reserve(size_bytes.into()))
                 .flatten();
-            // A chunk without a reservation is the only one in the buffer, unless the last byte may
+            let unreserved_permit = match (&reservation, remaining_bytes) {
+                (None, None) => {
+                    let permit_count = size_bytes.min(MAX_UNRESERVED_BYTES as u32);
+                    unreserved_capacity.clone().acquire_many_owned(permit_count).await.ok()
+                }
+                _ => None,
+            };
+            // A chunk with neither of those is the only one in the buffer, unless the last byte may
             // have arrived. The rest then takes no more memory here than in the socket.
             let is_buffered = reservation.is_some()
+                || unreserved_permit.is_some()
                 || remaining_bytes.is_some_and(|bytes| {
                     may_be_near_end
                         && bytes <= self.socket.get_receive_buffer_bytes() + CONNECTION_BUFFER_BYTES
@@ -106,7 +118,12 @@ impl ReadAhead {
             let permit_count = if is_buffered { size_bytes } else { max_bytes };
             let permit = capacity.clone().acquire_many_owned(permit_count).await;
             let permit = permit.expect("the semaphore is never closed");
-            let chunk = BufferedChunk { bytes, _permit: permit, _reservation: reservation };
+            let chunk = BufferedChunk {
+                bytes,
+                _permit: permit,
+                _reservation: reservation,
+                _unreserved_permit: unreserved_permit,
+            };
             if sender.unbounded_send(chunk).is_err() || is_error {
                 return;
             }
@@ -152,6 +169,24 @@ mod tests {
             tokio::task::unconstrained(receive).now_or_never();
             assert_eq!(receiver.borrow().is_some(), expected, "{chunk_count} chunks");
         }
+    }
+
+    #[tokio::test]
+    async fn a_chunked_body_is_read_1_mib_ahead_without_free_memory() {
+        assert!(is_end_noticed_without_free_memory(16));
+        assert!(!is_end_noticed_without_free_memory(256));
+    }
+
+    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
+    #[tokio::test]
+    #[should_panic(expected = "the last byte is unnoticed")]
+    async fn the_end_of_a_chunked_body_above_1_mib_is_noticed_without_free_memory() {
+        assert!(is_end_noticed_without_free_memory(17), "the last byte is unnoticed");
+    }
+
+    /// `chunk_count` chunks of 64 KiB follow one that exhausts the memory budget.
+    fn is_end_noticed_without_free_memory(chunk_count: usize) -> bool {
+        read_sized_chunks_ahead(chunk_count + 1, 64 << 10, 64 << 10).0
     }
 
     struct SizedBody {
