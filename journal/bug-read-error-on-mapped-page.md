@@ -30,3 +30,7 @@ one and three processes, random index files were truncated for 250 ms under sear
 
 **Cost.** Two memory fences for each read. Maps of payloads, scratch files and backups have no such check, so an
 unreadable page of theirs still ends the process.
+
+A preparation that meets the error also starts the reload, because feeds were otherwise refused until the next read or
+scrub (`page_error_in_a_preparation_reloads_the_index`). A call that outlasts its session starts none, because its error
+is about a state that is already replaced. That check comes from reading the code and has no test.

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use lockstep_runtime::{Disk, OpenMode};
+use lockstep_runtime::{Disk, OpenMode, PageErrorCounter};
 use lockstep_types::{
     ApiError, AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, EngineError,
     ErrorCode, IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros,
@@ -78,6 +78,7 @@ pub enum IndexFault {
 pub enum PreparationFault {
     DiskFull,
     Bug,
+    UnreadablePage,
 }
 
 /// A body writes one of three documents, selected by the number behind its first marker.
@@ -303,6 +304,9 @@ impl IndexEngine for ModelEngine {
                 return Err(io::Error::from(ErrorKind::StorageFull).into());
             }
             Some(PreparationFault::Bug) => return Err(EngineError::Bug("model".into())),
+            Some(PreparationFault::UnreadablePage) => {
+                return Ok(PageErrorCounter::default().check_count(1)?);
+            }
             None => state.preparations.insert(payload.hash),
         };
         Ok(())

@@ -300,7 +300,8 @@ impl Applier {
             self.state.record_corruption(error);
             self.state.restore_after_fault(batch.uid, Restore::ByRepair);
         }
-        let result = result.inspect_err(|error| self.state.reload_after_page_error(error))?;
+        let result =
+            result.inspect_err(|error| self.state.reload_after_page_error(error, session_nonce))?;
         let report = BatchReport { revision: batch.revision, result };
         self.state.update_progress(|progress| {
             let is_same_session = progress.session_nonce == session_nonce;

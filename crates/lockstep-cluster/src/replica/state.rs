@@ -312,8 +312,11 @@ impl ReplicaState {
     }
 
     /// Reloads the local checkpoint if `error` is an unreadable page, which voids the loaded state.
-    pub fn reload_after_page_error(&self, error: &EngineError) {
-        if matches!(error, EngineError::Io(error) if lockstep_runtime::is_page_error(error)) {
+    /// `session_nonce` is from before the failed call. The state of an ended session needs no reload.
+    pub fn reload_after_page_error(&self, error: &EngineError, session_nonce: u64) {
+        if session_nonce == self.get_session_nonce()
+            && matches!(error, EngineError::Io(error) if lockstep_runtime::is_page_error(error))
+        {
             tracing::error!(%error, "loading the index from its checkpoint again");
             self.end_session(Restore::FromLocalCheckpoint);
         }

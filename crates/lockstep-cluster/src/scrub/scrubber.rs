@@ -219,7 +219,7 @@ impl Scrubber {
             return Err("the state was replaced during the scrub".into());
         }
         if let Err(error) = &result {
-            self.state.reload_after_page_error(error);
+            self.state.reload_after_page_error(error, session_nonce);
         }
         let is_unreadable = matches!(result, Err(EngineError::Io(_)));
         *unreadable_pass_count = if is_unreadable { *unreadable_pass_count + 1 } else { 0 };

@@ -11,7 +11,7 @@ use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
 use crate::checker::Write;
 use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
-use crate::workload::VALID_INDEX;
+use crate::workload::{VALID_INDEX, create_document_write};
 
 const MEDIUM_BYTES: usize = 100 << 10;
 const LARGE_BYTES: usize = 8 << 20;
@@ -162,5 +162,35 @@ fn successful_preparation_clears_the_earlier_crashes_of_its_payload() {
                 assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES), expected);
             }
         }
+    });
+}
+
+#[test]
+fn preparation_for_another_index_keeps_the_crashes_of_its_payload() {
+    run_cluster(1, |simulation, host, _| {
+        for (index_uid, fault, expected) in [
+            (VALID_INDEX, Some(PreparationFault::Bug), Err(ErrorCode::NoQuorum)),
+            ("archive", None, Ok(1)),
+            (VALID_INDEX, Some(PreparationFault::Bug), Err(ErrorCode::NoQuorum)),
+            (VALID_INDEX, Some(PreparationFault::Bug), Err(ErrorCode::PayloadTooLarge)),
+        ] {
+            simulation.get_process(host).engine.set_preparation_fault(fault);
+            let request = TaskRequest::new(create_document_write(index_uid));
+            assert_eq!(simulation.run_request(host, request, MEDIUM_BYTES), expected);
+        }
+    });
+}
+
+#[test]
+fn page_error_in_a_preparation_reloads_the_index() {
+    run_cluster(1, |simulation, host, _| {
+        let engine = simulation.get_process(host).engine.clone();
+        let load_count = engine.get_load_count();
+        engine.set_preparation_fault(Some(PreparationFault::UnreadablePage));
+        assert!(simulation.run_request(host, create_request(), MEDIUM_BYTES).is_err());
+        simulation.run_for_millis(1000);
+        assert_eq!(engine.get_load_count(), load_count + 1);
+        engine.set_preparation_fault(None);
+        assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES), Ok(1));
     });
 }

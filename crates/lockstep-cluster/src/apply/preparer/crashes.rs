@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use lockstep_runtime::{OpenMode, Runtime};
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
-use lockstep_types::{Digest, EngineError, TimestampMicros};
+use lockstep_types::{Digest, EngineError, IndexOperation, TimestampMicros};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +20,14 @@ const MIN_BACKOFF_MICROS: u64 = 60_000_000;
 const MAX_DOUBLING_COUNT: u32 = 10;
 const MAX_RECORD_COUNT: usize = 64;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Record {
     /// Includes the attempt in progress.
     failure_count: u32,
     last_attempt_at: TimestampMicros,
+    /// The hash of the operation of each attempt that has failed or is in progress.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    operation_hashes: Vec<Digest>,
     #[serde(skip)]
     running_count: u32,
 }
@@ -46,9 +49,11 @@ impl CrashCounter {
     pub fn run_attempt<T>(
         &self,
         hash: Digest,
+        operation: &IndexOperation,
         work: impl FnOnce() -> Result<T, EngineError>,
     ) -> Option<Result<T, EngineError>> {
         let now = self.runtime.clock.get_wall_time_micros();
+        let operation_hash = hash_operation(operation);
         let may_run = self.update_record(hash, |record| {
             if record.running_count == 0 {
                 let excess_count = record.failure_count.checked_sub(MAX_IMMEDIATE_ATTEMPTS);
@@ -60,6 +65,7 @@ impl CrashCounter {
                 (record.failure_count, record.last_attempt_at) = (record.failure_count + 1, now);
             }
             record.running_count += 1;
+            record.operation_hashes.push(operation_hash);
             true
         });
         may_run.then(|| {
@@ -69,7 +75,14 @@ impl CrashCounter {
                 });
             self.update_record(hash, |record| {
                 record.running_count -= 1;
-                if record.running_count == 0 && !matches!(result, Err(EngineError::Bug(_))) {
+                if matches!(result, Err(EngineError::Bug(_))) {
+                    return;
+                }
+                let hashes = &mut record.operation_hashes;
+                if let Some(index) = hashes.iter().position(|hash| *hash == operation_hash) {
+                    hashes.remove(index);
+                }
+                if record.running_count == 0 {
                     record.failure_count -= 1;
                 }
             });
@@ -77,10 +90,17 @@ impl CrashCounter {
         })
     }
 
-    /// Records that the payload with `hash` was prepared, so its earlier failures had another cause.
-    pub fn clear_failures(&self, hash: Digest) {
+    /// Records that the payload with `hash` was prepared for `operation`, so the earlier failures of
+    /// that operation had another cause. The count stays while another operation has failed on it.
+    pub fn clear_failures(&self, hash: Digest, operation: &IndexOperation) {
         if self.records.lock().as_ref().is_some_and(|records| records.contains_key(&hash)) {
-            self.update_record(hash, |record| record.failure_count = record.running_count.min(1));
+            let operation_hash = hash_operation(operation);
+            self.update_record(hash, |record| {
+                record.operation_hashes.retain(|hash| *hash != operation_hash);
+                if record.operation_hashes.len() <= record.running_count as usize {
+                    record.failure_count = record.running_count.min(1);
+                }
+            });
         }
     }
 
@@ -111,4 +131,8 @@ impl CrashCounter {
         let (hash, body) = content.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         decode_tagged(body).ok().filter(|records| blake3::hash(&encode_tagged(records)) == *hash)
     }
+}
+
+fn hash_operation(operation: &IndexOperation) -> Digest {
+    Digest(blake3::hash(&encode_tagged(operation)).into())
 }

@@ -163,7 +163,7 @@ impl Preparer {
             let read = || engine.read_write_set(&operation, &content);
             match (*content.bytes).as_ref().len() as u64 {
                 MIN_LARGE_TASK_BYTES.. => {
-                    crashes.run_attempt(content.hash, read).unwrap_or(Ok(None))
+                    crashes.run_attempt(content.hash, &operation, read).unwrap_or(Ok(None))
                 }
                 _ => read(),
             }
@@ -188,12 +188,12 @@ impl Preparer {
         // Recorded first, so that discarding an older payload with the same bytes spares it.
         let entry = (payload.id, content.clone());
         self.record_prepared_payload(&entry);
-        let crashes = self.crashes.clone();
+        let (crashes, session_nonce) = (self.crashes.clone(), self.state.get_session_nonce());
         // Writes may wait for it. The engine lowers the priority of most of its threads.
         let prepare = self.context.call_engine(Priority::Foreground, move |engine| {
-            let result =
-                crashes.run_attempt(content.hash, || engine.prepare_task(&operation, &content));
-            Ok(result.transpose()?.inspect(|()| crashes.clear_failures(content.hash)))
+            let prepare_task = || engine.prepare_task(&operation, &content);
+            let result = crashes.run_attempt(content.hash, &operation, prepare_task);
+            Ok(result.transpose()?.inspect(|()| crashes.clear_failures(content.hash, &operation)))
         });
         let result = prepare.await;
         // The payload may have been discarded before the engine began, which the engine ignores.
@@ -211,7 +211,7 @@ impl Preparer {
                 PreparationReply::Failed(PreparationFailure::NoSpace)
             }
             Err(error) => {
-                self.state.reload_after_page_error(&error);
+                self.state.reload_after_page_error(&error, session_nonce);
                 PreparationReply::Failed(PreparationFailure::Other(error.to_string()))
             }
         }
