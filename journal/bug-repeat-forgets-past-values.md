@@ -10,6 +10,6 @@
 
 **Test.** `a_repeated_write_succeeds_below_a_filter_that_never_matched`.
 
-**Limit.** The values still become unknown after a late dotted key that is no repeat, a repeat older than the last two values, a repeat beside a top-level dotted key of that name, or a repeat of a key without a column in an object of over 256 bytes. A newer filter that needs them then fails the task.
+**Limit.** The values still become unknown after a late dotted key that is no repeat, a repeat older than the last two values, a repeat beside a top-level dotted key of that name, or a repeat of a key without a column in an object of over 256 bytes. A newer filter that needs them then fails the task. [A later fix](bug-repeat-refused-below-filter.md) covers some of these cases.
 
 **Cost.** The effect on other writes was not measured. The same commit changes the stamp format of cluster version 3.

@@ -220,6 +220,7 @@ impl<'a> VersionedDocument<'a> {
     ) -> Result<(bool, bool), ApiError> {
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
         let unchanged_values = self.copy_unchanged_values(write.action, version);
+        let removed_keys = self.list_keys_removed_in_version_2(write.action, version);
         let mut replay = self.undo_newer_writes(write.action, version)?;
         let (applied_keys, (mut is_applied, mut is_outdated)) = match write.action {
             Action::Update(row)
@@ -251,13 +252,14 @@ impl<'a> VersionedDocument<'a> {
         } else {
             self.dotted_writes.retain(|_, log| log.truncate_writes(version));
             self.redo_newer_writes(write.action, &mut replay)?;
+            removed_keys.iter().for_each(|key| self.editor.remove_flat_field(key, version));
             self.raise_floor(write.action.get_row(), version, condition.flatten());
             self.restore_values(unchanged_values, &mut replay);
             self.history
                 .truncate_values(version, |key| self.editor.get_version(key) > Some(version));
             is_outdated |= replay.iterate_keys().any(|key| self.rules.is_content(key));
         }
-        self.forget_replayed_values(&replay);
+        self.forget_replayed_values(&replay, version);
         if !replay.is_empty() {
             let is_kept = |key: &&str| !replay.replaces_field(key) && self.editor.has_value(key);
             let (kept_keys, lost_keys): (Vec<_>, _) = applied_keys.into_iter().partition(is_kept);

@@ -169,6 +169,17 @@ impl History {
         }
     }
 
+    /// Returns the oldest candidate of `key` if its merged interval begins at `version`. Writing it
+    /// again invalidates no value: any other write there has made the dependent ones unknown.
+    pub fn find_first_merged_value(&self, key: &str, version: WriteVersion) -> Option<PastValue> {
+        let oldest = self.values.get(key)?.first()?;
+        let PastValue::OneOf(candidates) = &oldest.value else { return None };
+        let [Some(json), _, ..] = &candidates[..] else { return None };
+        let is_merged = !oldest.is_gap && version < oldest.last;
+        (is_merged && oldest.first == version && !self.overlaps_version_2(version))
+            .then(|| PastValue::Json(json.clone()))
+    }
+
     /// Returns the newest known write of `interval` at or below `version`, or else its start.
     pub fn find_previous_write(
         &self,
@@ -213,8 +224,9 @@ impl History {
             value = PastValue::Unknown;
         }
         let is_changed = value == PastValue::Unknown || *self.find_value(key, version).0 != value;
-        // Below `unknown_below`, the version of the next write is unknown too.
-        if version >= self.unknown_below || old.is_some() {
+        // Below `unknown_below`, the version of the next write is unknown too. An absent value
+        // needs no first interval, whose start would count as a write after a merge.
+        if version >= self.unknown_below && value != PastValue::Absent || old.is_some() {
             self.insert_value(key, (version, value), has_dotted_keys, current_version);
         }
         if is_changed && let Some(intervals) = self.values.get_mut(key) {
@@ -226,6 +238,24 @@ impl History {
     pub fn forget_values(&mut self, key: &str, current_version: WriteVersion) {
         self.record_gap(key, (WriteVersion::LOWEST, current_version), PastValue::Unknown);
         self.values.get_mut(key).into_iter().flatten().for_each(|it| it.has_dotted_keys = true);
+    }
+
+    /// Like [`Self::forget_values`], but keeps the intervals whose writes are below `start`.
+    pub fn forget_values_from(
+        &mut self,
+        key: &str,
+        start: WriteVersion,
+        current_version: WriteVersion,
+    ) {
+        let mut older = self.values.get_mut(key).map(std::mem::take).unwrap_or_default();
+        let kept_count = older.iter().take_while(|it| it.last < start && !it.is_gap).count();
+        let start = older.get(kept_count).map_or(start, |it| it.first.min(start));
+        older.truncate(kept_count);
+        self.forget_values(key, current_version);
+        if let Some(intervals) = self.values.get_mut(key).filter(|_| kept_count > 0) {
+            intervals[0].first = start;
+            intervals.splice(..0, older);
+        }
     }
 
     /// Records that the writes of `key` between `floor` and `current_version` were not recorded.

@@ -79,6 +79,15 @@ impl<'a> DocumentEditor<'a> {
             && self.key_index.iterate_dotted_keys(&self.fields, parent).next().is_some()
     }
 
+    /// Lists the top-level dotted keys below `parent`. Some may have been removed in this editor.
+    pub fn list_keys_below(&mut self, parent: &str) -> Vec<&'a str> {
+        if !self.has_dotted_keys {
+            return Vec::new();
+        }
+        let indexes = self.key_index.iterate_dotted_keys(&self.fields, parent);
+        indexes.map(|index| self.fields.keys()[index]).collect()
+    }
+
     /// Replaces the value of `key` with a placeholder of `kind`. The key keeps its position.
     pub fn revert_value(&mut self, key: &str, kind: ValueKind) {
         if let Ok(field) = self.find_field(key) {
@@ -172,6 +181,13 @@ impl<'a> DocumentEditor<'a> {
     /// Stores `field` at the top level, whatever its parents hold.
     pub fn insert_flat_field(&mut self, field: RawField<'a>, version: WriteVersion) {
         self.insert_top_level_field(field.key, Field::new(field.value, version));
+    }
+
+    /// Removes the top-level field `key` if it has `version`.
+    pub fn remove_flat_field(&mut self, key: &str, version: WriteVersion) {
+        if self.get_version(key) == Some(version) {
+            self.revert_value(key, ValueKind::Absent);
+        }
     }
 
     fn insert_top_level_field(&mut self, key: &'a str, field: Field<'a>) {

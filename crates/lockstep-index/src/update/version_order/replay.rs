@@ -30,6 +30,8 @@ pub(super) struct Replay<'a> {
     fields: UndoneFields<'a>,
     /// The keys of the document before the undo.
     old_keys: Vec<&'a str>,
+    /// The newer fields without top-level dotted keys, whose values below a late update stay valid.
+    nested_names: HashSet<&'a str>,
 }
 
 #[derive(Default)]
@@ -217,6 +219,12 @@ impl<'a> VersionedDocument<'a> {
             return Ok(replay);
         }
         replay.old_keys = self.editor.iterate_keys().map(|(key, _)| key).collect();
+        if matches!(action, Action::Update(_)) {
+            replay.nested_names.extend(names.iter().filter(|name| {
+                self.editor.get_version(name) > Some(version)
+                    && !self.editor.may_have_keys_below(name)
+            }));
+        }
         replay.writes = self.extract_newer_writes(&names, action, version)?;
         for (write, _) in replay.writes.entries.iter().rev() {
             if let Some((key, field)) = self.editor.find_top_level_field(write.key) {
@@ -407,7 +415,7 @@ impl<'a> VersionedDocument<'a> {
     pub(super) fn redo_newer_writes(
         &mut self,
         action: Action<'a>,
-        Replay { writes, fields, old_keys }: &mut Replay<'a>,
+        Replay { writes, fields, old_keys, .. }: &mut Replay<'a>,
     ) -> Result<(), ApiError> {
         let is_replacement = matches!(action, Action::Replace(_));
         for ((write, is_logged), next_index) in writes.entries.iter().zip(1..) {
@@ -487,8 +495,8 @@ impl<'a> VersionedDocument<'a> {
         }
     }
 
-    /// Makes the past values unknown that lack the late write.
-    pub(super) fn forget_replayed_values(&mut self, replay: &Replay) {
+    /// Makes the past values unknown that lack the late write at `version`.
+    pub(super) fn forget_replayed_values(&mut self, replay: &Replay, version: WriteVersion) {
         let UndoneFields { old_versions, invalid_keys, .. } = &replay.fields;
         // A changed parent may remove or absorb the past values of a top-level dotted key.
         let has_invalid_parent =
@@ -498,7 +506,10 @@ impl<'a> VersionedDocument<'a> {
             if let Some(current) = self.editor.get_version(key)
                 && has_recorded_values(&self.rules.schema.settings, key)
             {
-                self.history.forget_values(key, current);
+                match current > version && replay.nested_names.contains(key) {
+                    true => self.history.forget_values_from(key, version, current),
+                    false => self.history.forget_values(key, current),
+                }
             }
         }
     }

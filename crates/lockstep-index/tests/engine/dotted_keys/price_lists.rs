@@ -221,3 +221,100 @@ fn a_late_filter_reads_no_dotted_key_that_an_object_has_removed() {
     assert_eq!(engine.apply_task(create_task(1, deletion.1).with_version(deletion.0)).error, None);
     assert_eq!(read_last_document(&engine), expected);
 }
+
+/// Asserts that `repeat` succeeds and changes nothing after the writes of both cluster versions.
+fn assert_repeat_is_ignored(
+    old_writes: &[(usize, &str)],
+    new_writes: &[(usize, &str)],
+    repeat: (usize, &str),
+) {
+    let engine = create_upgraded_engine(old_writes, new_writes);
+    let expected = read_last_document(&engine);
+    let error = engine.apply_task(create_task(1, repeat.1).with_version(repeat.0)).error;
+    assert_eq!(error, None, "the repeat failed");
+    assert_eq!(read_last_document(&engine), expected, "{old_writes:?}, {new_writes:?}");
+}
+
+const SOUTH_DELETION: &str = "FILTERq.supplier = south";
+const NORTH_UPDATE: (usize, &str) = (1, r#""z":1,"q":{"supplier":"north","price":1}"#);
+
+#[test]
+fn a_repeated_flat_row_restores_no_key_that_version_2_has_removed() {
+    let row = (1, r#"POST"z":1,"q.price":1,"q.supplier":"south""#);
+    for (second, third, filters) in iproduct!(
+        [r#""q":{"price":2,"supplier":"north"}"#, r#""q":{"price":2}"#],
+        [r#""q":{"price":3}"#, r#""q":null"#, r#""q":[3]"#],
+        [&[][..], &[(4, SOUTH_DELETION)]]
+    ) {
+        assert_repeat_is_ignored(&[row, (2, second), (3, third)], filters, row);
+    }
+}
+
+#[test]
+fn a_repeated_dotted_key_succeeds_below_a_filter_and_a_newer_flat_column() {
+    let update = (2, r#""q.supplier":"west""#);
+    let writes = [
+        NORTH_UPDATE,
+        update,
+        (3, r#""q":null"#),
+        (4, SOUTH_DELETION),
+        (5, r#""q.supplier":"east""#),
+    ];
+    assert_repeat_is_ignored(&[], &writes, update);
+}
+
+#[test]
+fn a_repeated_object_succeeds_at_the_start_of_merged_past_values() {
+    for first in [r#""p":{"net":1}"#, r#"POST"p":{"net":1}"#] {
+        let writes = [
+            first,
+            r#""p.net":2"#,
+            r#""p.net":3"#,
+            FREE_PART_DELETION,
+            r#""p":{"net":5}"#,
+            r#""p.net":6"#,
+        ];
+        assert_repeats_change_nothing(&writes, &[1, 1, 3, 5]);
+    }
+}
+
+#[test]
+fn a_deletion_succeeds_repeatedly_below_a_filter_and_a_flat_row() {
+    let deletion = (1, "DELETE");
+    let writes = [
+        deletion,
+        (2, SOUTH_DELETION),
+        (3, r#""q.supplier":"west""#),
+        (4, NORTH_UPDATE.1),
+        deletion,
+        (5, r#""q.price":5"#),
+        (6, r#""q.price":6"#),
+    ];
+    assert_repeat_is_ignored(&[], &writes, deletion);
+}
+
+#[test]
+fn a_repeated_object_succeeds_below_a_filter_and_swapped_price_lists() {
+    let writes = [
+        NORTH_UPDATE,
+        (2, SOUTH_DELETION),
+        (4, r#""q.supplier":"east""#),
+        (3, r#""q.supplier":"west""#),
+    ];
+    assert_repeat_is_ignored(&[], &writes, NORTH_UPDATE);
+}
+
+/// A known issue. A merged interval does not record which of its values each write has set.
+#[test]
+#[should_panic(expected = "the repeat failed")]
+fn a_repeated_dotted_key_succeeds_within_merged_past_values() {
+    let writes = [
+        r#""p":{"net":1}"#,
+        r#""p.net":2"#,
+        r#""p.net":3"#,
+        FREE_PART_DELETION,
+        r#""p":{"net":5}"#,
+        r#""p.net":6"#,
+    ];
+    assert_repeats_change_nothing(&writes, &[2]);
+}
