@@ -24,7 +24,10 @@ The log is unchanged, and 0.2.0 ignores the two new message fields.
 **Rejected.** Comparing a write with every task that its node had not applied at its arrival needs no clock. It would
 refuse ordinary writes to a lagging node after each leader change.
 
-**Not covered.** A step that neither node has sampled, for example because both started after it. A step within the
+**Open.** A step that neither node has sampled, because the submitter has been cut off since its start and the new leader
+started after the step. `clock_step_that_neither_node_has_sampled_reorders_no_write` is expected to fail. No fix has been
+built. The stored known time would serve as a sample unless the submitter has rebooted, and the rejected comparison could
+apply only to a write that precedes every sample. A step within the
 samples' error, which is a round trip plus a tenth of the time to the nearest sample, has only the former margin.
 
 **Test.** `clock_step_that_only_the_submitter_has_sampled_reorders_no_write` and

@@ -7,7 +7,7 @@ use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::ErrorCode;
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{run_cluster, run_scenario};
+use super::{list_links, run_cluster, run_scenario};
 use crate::simulation::Simulation;
 
 const DAY_MICROS: i64 = 86_400_000_000;
@@ -284,6 +284,7 @@ fn assert_order_across_step(
     simulation.run_for_millis(2000);
     simulation.kill_process(restarted);
     simulation.start_hosts(&[restarted]);
+    simulation.router.lock().blocked_links.clear();
     simulation.run_for_millis(2000);
     simulation.change_leader(leader, followers[1]);
     for (arrived_at, expected) in
@@ -306,5 +307,17 @@ fn clock_step_that_only_the_submitter_has_sampled_reorders_no_write() {
 fn clock_step_that_only_the_new_leader_has_sampled_reorders_no_write() {
     run_scenario(|simulation, leader, followers| {
         assert_order_across_step(simulation, leader, followers, followers[0]);
+    });
+}
+
+/// The submitter has been cut off since its start, and the new leader starts after the step.
+#[test]
+#[should_panic(expected = "left: Ok(2)\n right: Err(NoQuorum)")]
+fn clock_step_that_neither_node_has_sampled_reorders_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+        simulation.kill_process(followers[0]);
+        simulation.start_hosts(&[followers[0]]);
+        assert_order_across_step(simulation, leader, followers, followers[1]);
     });
 }
