@@ -15,7 +15,13 @@
 
 **With prefix search.** Another independent model tester showed the same under the default `prefixSearch`:
 `socket 1/2 in` missed the title "Socket 1/2 in", because the prefix was required and the stop word is not
-indexed. A last stop word is now a prefix only if the query has no other term. See
-`a_last_stop_word_is_a_prefix_only_if_it_is_the_only_term`.
+indexed. This is open: `a_last_stop_word_is_no_required_prefix` is expected to fail.
 
-**Cost.** While `hose intake` is being typed, `hose in` returns the hits of `hose`.
+**Failed attempt.** Ignoring a last stop word beside other terms was worse, as a third model tester showed:
+`add-on` missed "Addon kit", `fuse 10a` ranked "Fuse 10 V" first, and `12345-A` matched `12345-B` under
+`matchingStrategy: all`. It is reverted. See `a_last_stop_word_is_completed_and_joined`. An optional term was
+not tried.
+
+**Also open.** Without a strategy and `partNumberAttributes`, `12345-A` returns `12345-B` if `a` is a stop word,
+as in 0.2.0. The phrase that finds mentions of the number omits stop words. No fix was tried.
+`a_number_that_ends_in_a_stop_word_returns_no_other_part` is expected to fail.

@@ -110,9 +110,8 @@ impl Parser<'_> {
             }
             return;
         }
-        // A final stop word is a prefix only if it is the only term. It is not indexed, so beside
-        // other terms it would exclude the documents that have exactly the words of the query.
-        if token.kind == TokenKind::StopWord && !(is_prefix && self.parsed.terms.is_empty()) {
+        // A final stop word is kept, because it may be the start of another word.
+        if token.kind == TokenKind::StopWord && !is_prefix {
             return;
         }
         if self.skips_minor_words && !is_prefix && is_minor_word(tokens, index) {
