@@ -8,8 +8,11 @@ the first client pipelined a request. The earlier price won in 12 of 12 rounds.
 **Cause.** The uncertainty began with the first read, after the wait for a free connection.
 
 **Fix.** If a plain connection already has bytes when it is admitted, they may have arrived at any time since
-the backlog was last empty.
+it was established, which the kernel tells.
 
 **Test.** `pipelined_request_does_not_postdate_a_write_in_the_listen_backlog` failed without the fix.
 
 **Cost.** One `ioctl` for each plain connection, not measured.
+
+**First attempt.** It counted from the time at which the backlog was last empty. Another model tester showed that a write
+was then refused for a change 3 s before its connection. The test now has such a write.

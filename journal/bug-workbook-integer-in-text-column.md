@@ -15,4 +15,4 @@ for ids are unchanged.
 **Cost.** A sheet whose ids or `:string` columns have such a format is converted a second time.
 
 **Negative numbers.** Another model tester found `-1400` beside `14.00`. They are now padded too, and the first test
-has them.
+has them. They first got the zeros of the positive section of the format, which a third tester noticed.

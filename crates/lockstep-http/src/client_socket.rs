@@ -125,6 +125,12 @@ impl ClientConnection for WriteConnection {
     }
 }
 
+/// Returns when a newly accepted `socket` was connected, if it already has bytes.
+pub(crate) fn find_backlog_start(socket: RawFd) -> Option<Instant> {
+    let state = (count_unread_bytes(socket) > 0).then(|| read_tcp_state(socket))??;
+    Instant::now().checked_sub(state.time_since_send)
+}
+
 pub(crate) fn count_unread_bytes(socket: RawFd) -> u64 {
     let mut unread_bytes: libc::c_int = 0;
     // SAFETY: `FIONREAD` writes one `c_int`, and fails for an invalid descriptor.
@@ -135,6 +141,8 @@ pub(crate) fn count_unread_bytes(socket: RawFd) -> u64 {
 #[derive(Default)]
 struct TcpState {
     time_since_data: Duration,
+    /// Until this end sends data, the time since the connection was established.
+    time_since_send: Duration,
     is_closed: bool,
 }
 
@@ -150,6 +158,7 @@ fn read_tcp_state(socket: RawFd) -> Option<TcpState> {
     };
     (status == 0).then(|| TcpState {
         time_since_data: Duration::from_millis(info.tcpi_last_data_recv.into()),
+        time_since_send: Duration::from_millis(info.tcpi_last_data_sent.into()),
         is_closed: info.tcpi_state != TCP_ESTABLISHED,
     })
 }

@@ -20,7 +20,7 @@ use tokio_util::task::TaskTracker;
 
 use self::connection::Connection;
 pub use self::tls::TlsAcceptor;
-use crate::client_socket::count_unread_bytes;
+use crate::client_socket::find_backlog_start;
 use crate::config::MAX_REFUSED_CONNECTION_COUNT;
 use crate::connections::Capacity;
 use crate::{Api, HttpConfig};
@@ -62,16 +62,15 @@ impl Server {
         let tasks = TaskTracker::new();
         let close_signal = CancellationToken::new();
         let mut shutdown = pin!(shutdown);
-        let spawn_connection = |stream: TcpStream, capacity, backlog_since: Option<Instant>| {
+        let spawn_connection = |stream: TcpStream, capacity| {
             // A connection above the limit is not in the table, and gets one refusal.
             let (entry, registration) = (capacity == Capacity::Available)
                 .then(|| api.connections.add_connection(stream.as_raw_fd()))
                 .unzip();
             // With TLS, no request precedes the handshake.
-            if let Some(entry) = entry.as_ref().filter(|_| self.tls_acceptor.is_none())
-                && count_unread_bytes(stream.as_raw_fd()) > 0
-            {
-                entry.state.boundaries.lock().backlog_since = backlog_since.map(Instant::into_std);
+            if let Some(entry) = entry.as_ref().filter(|_| self.tls_acceptor.is_none()) {
+                entry.state.boundaries.lock().backlog_since =
+                    find_backlog_start(stream.as_raw_fd());
             }
             // A child token keeps connections from contending on one lock.
             let connection =
@@ -83,24 +82,11 @@ impl Server {
             };
             api.executor.spawn_task(tasks.track_future(serving)).detach();
         };
-        // The time of the first `accept` since the backlog was last empty.
-        let mut backlog_since = None;
         loop {
-            let accept = std::future::poll_fn(|context| {
-                let result = listener.poll_accept(context);
-                if result.is_ready() {
-                    backlog_since.get_or_insert_with(Instant::now);
-                } else if tokio::task::coop::has_budget_remaining() {
-                    backlog_since = None;
-                }
-                result
-            });
             tokio::select! {
                 () = &mut shutdown => break,
-                accepted = accept => match accepted {
-                    Ok((stream, _)) => {
-                        spawn_connection(stream, wait_for_capacity(&api, &tasks).await, backlog_since);
-                    }
+                accepted = listener.accept() => match accepted {
+                    Ok((stream, _)) => spawn_connection(stream, wait_for_capacity(&api, &tasks).await),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an HTTP connection");
                         sleep(Duration::from_millis(100)).await;
@@ -114,7 +100,7 @@ impl Server {
             let Ok(capacity) = timeout_at(deadline, wait_for_capacity(&api, &tasks)).await else {
                 break;
             };
-            spawn_connection(stream, capacity, backlog_since);
+            spawn_connection(stream, capacity);
         }
         tasks.close();
         let _ = timeout_at(deadline.min(Instant::now() + IDLE_CLOSE_DELAY), tasks.wait()).await;

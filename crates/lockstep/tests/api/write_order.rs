@@ -8,7 +8,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use lockstep_verify::{Client, Method, wait_until};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -319,13 +319,25 @@ async fn pipelined_request_does_not_postdate_a_write_in_the_listen_backlog() -> 
     }
     let mut stream = send_price(&follower, 1).await?;
     sleep(Duration::from_millis(200)).await;
-    let later = json!([{"id": 1, "price": 2}]).to_string();
+    let later = json!([{"id": 1, "price": 2}, {"id": 2, "price": 2}]).to_string();
     assert!(post_bytes(&client, DOCUMENTS_PATH, JSON, later).await?.body["taskUid"].is_u64());
     sleep(Duration::from_millis(50)).await;
     // On a slow machine the node may already have refused and closed the connection.
     stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await.ok();
+    sleep(Duration::from_millis(150)).await;
+    // This connection is younger than the change of part 2.
+    let mut last_stream = open_connection(&follower).await?;
+    let requests = format!(
+        "DELETE {DOCUMENTS_PATH}/2 HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
+         \r\nGET /health HTTP/1.1\r\nHost: test\r\n\r\n"
+    );
+    last_stream.write_all(requests.as_bytes()).await.ok();
     drop(others);
     let status = read_status(&mut stream).await.ok();
+    let mut response = [0; 4096];
+    let length = last_stream.read(&mut response).await.unwrap_or(0);
+    let response = String::from_utf8_lossy(&response[..length]);
+    assert!(!response.contains("would have reverted"), "the last write was refused: {response}");
     assert_eq!(read_final_price(&client).await?, 2, "the earlier write got {status:?}");
     Ok(())
 }

@@ -176,9 +176,16 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
 /// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
 /// integer gets decimals only if the format also has leading zeros.
 pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
-    let value = number.parse().ok()?;
+    let value: f64 = number.parse().ok()?;
     let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
-    let section = parse_sections(format_code).into_iter().find(|it| it.accepts_number(value))?;
+    let mut sections = parse_sections(format_code);
+    sections.retain(|section| !section.formats_text);
+    // Without conditions, a second section formats the negative numbers and has their sign.
+    if value < 0.0 && sections.len() > 1 && sections[0].condition.is_none() {
+        sections.remove(0);
+        sections[0].tokens.retain(|token| !matches!(token, Token::Literal('-' | '(' | ')')));
+    }
+    let section = sections.into_iter().find(|it| it.accepts_number(value))?;
     let count_zeros = |tokens: &[Token]| {
         tokens.iter().try_fold(0, |count, token| match token {
             Token::RequiredDigit => Some(count + 1),
