@@ -16,7 +16,7 @@ the queue, as an undo does, until the node has applied the earlier tasks of the 
 
 **Cost.** Only in version 2, and for filters whose rules differ: a queue entry and two evaluations before registration,
 during which conflicting later writes wait. A node that has not applied the earlier tasks of the index after 5 s
-refuses the write with a retryable error.
+(1 s if other nodes have) refuses the write with a retryable error.
 
 **Rejected.** Refusing by the form of the filter would refuse every `CONTAINS` and element condition. The first fix
 checked before the submission, and missed the documents of queued writes. Waiting there would let later writes pass

@@ -51,6 +51,7 @@ pub struct Api {
     connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
     search_log: search_log::SearchLog,
+    scope_deadlines: Arc<write::deletion_scope::ScopeDeadlines>,
     is_shutting_down: AtomicBool,
 }
 
@@ -72,6 +73,7 @@ impl Api {
             executor,
             parse_budget: admission::parse_budget::ParseBudget::new(&config.memory_budget),
             usage: Arc::default(),
+            scope_deadlines: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),
             search_log: search_log::SearchLog::new(config.slow_search_threshold),
