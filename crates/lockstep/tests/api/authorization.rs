@@ -319,6 +319,15 @@ async fn search_copied_state_with_deleted_key(restart: Option<Restart>) -> Resul
         .await;
     }
     assert_error(&response, 503, "replica_unavailable");
+    if restart == Some(Restart::AfterCorruption) {
+        for node in 1..5 {
+            cluster.start_node(node)?;
+        }
+        wait_until("node 0 accepts the valid key", async || {
+            search_with_valid_key(&valid_client).await
+        })
+        .await?;
+    }
     Ok(())
 }
 
