@@ -558,10 +558,16 @@ impl Writer {
         build_details: impl FnOnce() -> Option<String> + Send,
     ) -> Result<TaskSummary, ApiError> {
         let has_client_key = request.idempotency_key.is_some();
+        let convert_error = |error: ApiError| match error.code {
+            // `no_quorum` promises that the write never takes effect, but an earlier request with
+            // the client's key may be in a log that this node cannot reach.
+            ErrorCode::NoQuorum if has_client_key => build_unknown_outcome_error(&error),
+            _ => error,
+        };
         if let Some(error) = &request.validation_error
             && !(has_client_key && self.orders_by_arrival())
         {
-            return Err(error.clone());
+            return Err(convert_error(error.clone()));
         }
         let arrived_at =
             self.node.runtime.clock.get_boot_time().saturating_sub(request.client.request_age);
@@ -628,12 +634,7 @@ impl Writer {
             }
             task.register_task(self).await
         };
-        submit.await.map_err(|error| match error.code {
-            // `no_quorum` promises that the write never takes effect, but an earlier request with
-            // the client's key may be in a log that this node cannot reach.
-            ErrorCode::NoQuorum if has_client_key => build_unknown_outcome_error(&error),
-            _ => error,
-        })
+        submit.await.map_err(convert_error)
     }
 
     fn orders_by_arrival(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Whose task an `Idempotency-Key` finds, and after which changes.
 
 use anyhow::Result;
-use lockstep_verify::{Client, Method, Response};
+use lockstep_verify::{Client, Method, Response, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -72,6 +72,34 @@ async fn a_synonym_is_validated_against_acknowledged_settings() -> Result<()> {
             Response::receive(request).await?.into_success()?;
         }
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn retry_of_a_synonym_change_has_an_unknown_outcome_without_a_majority() -> Result<()> {
+    let (mut cluster, client) = start_cluster(3, &["--max-cluster-version", "2"]).await?;
+    let stop_words_path = "/indexes/parts/settings/stop-words";
+    client.run_task(Method::PUT, stop_words_path, &json!(["or"])).await?;
+    cluster.verify_convergence().await?;
+    cluster.terminate_node(0).await?;
+    let leader_index = cluster.wait_for_leader().await?;
+    let leader = cluster.get_client(leader_index);
+    leader.run_task(Method::PUT, stop_words_path, &json!([])).await?;
+    let (path, synonyms) = ("/indexes/parts/settings/synonyms", json!({"or": ["o-ring"]}));
+    send_with_key(&leader, path, synonyms.clone(), "monday").await?.into_success()?;
+    cluster.kill_node(1);
+    cluster.kill_node(2);
+    cluster.start_node(0)?;
+    let stale_client = cluster.get_client(0);
+    wait_until("node 0 has loaded its stale settings", async || {
+        let request = stale_client.build_request(Method::GET, stop_words_path);
+        let response = Response::receive(request.header("Lockstep-Read", "local")).await?;
+        anyhow::ensure!(response.body == json!(["or"]));
+        Ok(())
+    })
+    .await?;
+    let response = send_with_key(&stale_client, path, synonyms, "monday").await?;
+    assert_error(&response, 500, "write_outcome_unknown");
     Ok(())
 }
 
