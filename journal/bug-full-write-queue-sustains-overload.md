@@ -91,7 +91,23 @@ The last row includes the other commits after 4d402fb, so it does not show the g
 **Cost.** One new message type. Behind a nearly full queue, a write takes up to two more calls of the leader. A full queue
 refuses a document write to a queued index without reading its ids, which it used to read if the write was deferred.
 
-**Open.** In two of the three runs, registration stopped for 6 to 11 s without an election, and writes then got 500.
-4d402fb has such stalls too. They began after clients had timed out at 30 s and retried, and the core stayed busy.
-The cause is not determined, and no test reproduces it. One candidate is that `Session::run` drains its arrivals and
-polls without a bound before the next pass.
+## Fourth round
+
+**How it showed.** In two of those three runs, registration stopped for 6 to 11 s without an election, and writes then
+got 500. 4d402fb has such stalls too. They began after clients had timed out at 30 s and retried.
+
+**Cause.** One of three profiled runs of 3f21222 had such a stall. The leader's `cluster` threads then took 55% of the
+nodes' CPU time, and the top symbol was `ZSTD_createDCtx`: all its 214 samples of the 78 s fell in the 7 s of the stall.
+Of three runs with call graphs, one sampled decompression, and all its 20 samples were in `TaskReader::read_task` below
+`Session::handle_arrival`. From the code: for a write that arrived before the session began, `list_tasks_since` visits
+each task in between. It reads truncated tasks from the history, where each lookup decompressed a chunk of 256 tasks.
+
+**Fix.** The task history caches the chunk that it decompressed last. In a debug build, 200 consecutive lookups take
+0.12 ms, against 9.4 ms for 200 that miss the cache.
+
+**Test.** `consecutive_task_lookups_share_one_decompression`.
+
+**Cost.** One chunk stays in memory. Reading a chunk takes a lock, and compares or copies its compressed bytes.
+
+**Not determined.** The workload was not repeated on a release build with the fix, so shorter stalls may remain. The scan
+is still linear for each write, and `Session::run` still drains its arrivals without a bound before the next pass.

@@ -104,3 +104,22 @@ fn deleting_most_tasks_shrinks_the_stored_history() {
     assert!(measure_records(&state) < initial_bytes - 10_000);
     assert_eq!(list_failed_tasks(&state), expected);
 }
+
+/// The leader's inversion check reads consecutive tasks for each late write.
+#[test]
+fn consecutive_task_lookups_share_one_decompression() {
+    let state = support::generate_history(2000);
+    // The minimum of several runs excludes the time for which the thread was preempted.
+    let measure_min_duration = |compute_uid: fn(u64) -> u64| {
+        let durations = (0..30).map(|_| {
+            let started_at = std::time::Instant::now();
+            assert!((0..200).filter_map(|index| state.get_task(compute_uid(index))).count() > 150);
+            started_at.elapsed()
+        });
+        durations.min().unwrap()
+    };
+    let consecutive = measure_min_duration(|index| 256 + index);
+    let alternating = measure_min_duration(|index| 256 + index + index % 2 * 256);
+    println!("{consecutive:?} in one chunk, {alternating:?} in alternating chunks");
+    assert!(consecutive * 4 < alternating, "each lookup decompresses its chunk");
+}

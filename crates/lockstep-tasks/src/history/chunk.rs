@@ -2,6 +2,8 @@
 //! and on disk, so a start decodes no task.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
@@ -78,6 +80,35 @@ impl ChunkTasks {
             finished_at: Some(finished_at),
             ..decode_tagged(&self.tasks[offset]).expect("the record's checksum was verified")
         }
+    }
+}
+
+/// The chunk that was decompressed last. Its key is the compressed content, so it is never stale.
+#[derive(Clone, Default)]
+pub(super) struct ChunkCache(Arc<Mutex<Option<CachedChunk>>>);
+
+struct CachedChunk {
+    /// A copy, which keeps no slab allocated.
+    compressed: Vec<u8>,
+    tasks: Arc<ChunkTasks>,
+}
+
+impl ChunkCache {
+    pub fn read_tasks(&self, chunk: &TaskChunk) -> Arc<ChunkTasks> {
+        let lock_cache = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(cached) = lock_cache().as_ref().filter(|it| it.compressed == chunk.tasks) {
+            return cached.tasks.clone();
+        }
+        let tasks = Arc::new(chunk.decompress_tasks());
+        *lock_cache() =
+            Some(CachedChunk { compressed: chunk.tasks.to_vec(), tasks: tasks.clone() });
+        tasks
+    }
+}
+
+impl fmt::Debug for ChunkCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ChunkCache")
     }
 }
 

@@ -2,11 +2,12 @@
 //! task has affects no result.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use croaring::Bitmap64;
 use lockstep_types::{BatchUid, TaskUid, TimestampMicros};
 
-use super::chunk::{CHUNK_UID_COUNT, ChunkTasks, TaskChunk, get_first_chunk_uid};
+use super::chunk::{CHUNK_UID_COUNT, ChunkCache, ChunkTasks, TaskChunk, get_first_chunk_uid};
 use super::filter::{TaskFilter, TimeRange};
 use super::postings::{TaskPostings, get_terms};
 use super::task::Task;
@@ -32,12 +33,13 @@ pub(crate) struct TaskTable {
     /// Two tasks `a < b` have different batches exactly if this holds a uid in `a + 1..=b`.
     batch_starts: Bitmap64,
     sparse_chunk_uids: BTreeSet<TaskUid>,
+    chunk_cache: ChunkCache,
 }
 
 /// Reads tasks, and keeps the last chunk that it decompressed.
 pub(super) struct TaskReader<'a> {
     table: &'a TaskTable,
-    chunk: Option<(TaskUid, ChunkTasks)>,
+    chunk: Option<(TaskUid, Arc<ChunkTasks>)>,
 }
 
 impl TaskReader<'_> {
@@ -49,7 +51,8 @@ impl TaskReader<'_> {
         let first_uid = get_first_chunk_uid(uid);
         self.chunk.take_if(|(cached_uid, _)| *cached_uid != first_uid);
         let chunk = &self.table.chunks[&first_uid];
-        let (_, tasks) = self.chunk.get_or_insert_with(|| (first_uid, chunk.decompress_tasks()));
+        let (_, tasks) =
+            self.chunk.get_or_insert_with(|| (first_uid, self.table.chunk_cache.read_tasks(chunk)));
         tasks.decode_task(chunk, uid)
     }
 }
