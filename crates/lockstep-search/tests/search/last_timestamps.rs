@@ -139,3 +139,13 @@ fn an_upgraded_index_sorts_and_counts_timestamps_like_a_new_one() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a spelling of the instant is lost")]
+fn a_date_filter_reads_each_spelling_of_one_instant() {
+    let documents =
+        json!([{"id": 1, "until": ["2026-12-31T23:00:00Z", "2027-01-01T00:00:00+01:00"]}]);
+    let engine = TestEngine::with_index(json!({"filterableAttributes": ["until"]}), documents);
+    let ids = engine.search_ids(json!({"filter": "until >= '2027-01-01'"}));
+    assert_eq!(ids, [1], "a spelling of the instant is lost");
+}

@@ -215,3 +215,13 @@ fn a_nested_part_number_matches_without_its_point_in_an_upgraded_index() {
     let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": "777.12"}]}]));
     assert_eq!(engine.search_ids(json!({"q": "77712"})), [1], "the part number is not found");
 }
+
+#[test]
+#[should_panic(expected = "a complete answer is degraded")]
+fn a_leading_wildcard_ignores_the_data_keys_that_it_does_not_select() {
+    let documents =
+        (0..6000).map(|id| json!({"id": id, "title_en": "hose", "specs": {"EF000007": "hose"}}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    let response = engine.run_search(json!({"q": "hose", "attributesToSearchOn": ["*_en"]}));
+    assert_ne!(response.unwrap()["degraded"], true, "a complete answer is degraded");
+}

@@ -186,3 +186,12 @@ fn a_number_of_over_8_tokens_matches_any_spelling_under_default_settings() {
 fn a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index() {
     assert_long_numbers_match(2);
 }
+
+#[test]
+#[should_panic(expected = "the joined spelling is not found")]
+fn a_dotted_number_matches_any_spelling_in_any_attribute() {
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "model": "15.8238-9936.6"}]));
+    assert_eq!(engine.search_ids(json!({"q": "15.8238-9936.6"})), [1]);
+    let ids = engine.search_ids(json!({"q": "15823899366"}));
+    assert_eq!(ids, [1], "the joined spelling is not found");
+}
