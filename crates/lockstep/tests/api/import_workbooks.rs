@@ -474,3 +474,13 @@ async fn a_duration_has_hours_minutes_and_seconds() -> Result<()> {
     assert_eq!(shop.list_values("new", "stock").await?, json!(["01:30:00", "36:00:00"]));
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "a negative number lost its mask")]
+async fn a_negative_number_keeps_the_zeros_of_a_digit_mask() {
+    let shop = Shop::start().await.unwrap();
+    let workbook = build_formatted_workbook(1, "00000", [13.0, -13.0]).unwrap();
+    shop.import("a.xlsx", workbook, "--index new --map price=price:string").await.unwrap();
+    let values = shop.list_values("new", "price").await.unwrap();
+    assert_eq!(values, json!(["00013", "-00013"]), "a negative number lost its mask");
+}
