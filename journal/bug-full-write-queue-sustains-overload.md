@@ -111,3 +111,7 @@ each task in between. It reads truncated tasks from the history, where each look
 
 **Not determined.** The workload was not repeated on a release build with the fix, so shorter stalls may remain. The scan
 is still linear for each write, and `Session::run` still drains its arrivals without a bound before the next pass.
+
+**After these fixes** the overload remains. Six clusters ran side by side for 110 s on one core each, with a burst of 3,000
+writes. At 075b9b4, 0, 2,200 and 2,908 writes were then unacknowledged, and at 60ca6d0 4,266, 3,916 and 3,101. Both
+builds had periods of 10 s with about 3 writes a second or fewer. No test reproduces that.

@@ -14,3 +14,6 @@ body, with a margin of 128 KiB for TLS. A chunked body gains this only from larg
 **Test.** `a_feed_has_not_arrived_while_its_socket_holds_less_than_its_rest` failed without the fix.
 
 **Cost.** One `ioctl` for each read of a body above 128 KiB, not measured.
+
+**Open.** Another model tester saw the 503 in 2 of 12 rounds with chunks of 64 KiB. No fix has been tried.
+`a_chunked_feed_has_not_arrived_while_its_socket_lacks_its_last_chunk` is expected to fail.

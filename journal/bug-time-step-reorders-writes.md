@@ -36,3 +36,8 @@ refuse the delayed write and pass.
 
 **Cost.** A write that is delayed across both a step and a leader change can get 503 for a conflicting task that
 arrived up to about a second before it, or since its node last reached a leader. Each attempt is about 40 bytes larger.
+
+**Also open: a brief backward step.** An independent model tester set all clocks back by 0.3 or 1 s for about 0.3 s, and
+then changed the leader. A delayed write reverted a later one in 5 of 5 rounds on real processes. The likely cause is that
+the leader stamps with its own clock at once, while the log time is sampled once a second. No fix has been tried.
+`brief_backward_clock_step_reorders_no_write` is expected to fail.

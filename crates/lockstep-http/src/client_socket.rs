@@ -222,6 +222,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the feed may have arrived before its last chunk")]
+    fn a_chunked_feed_has_not_arrived_while_its_socket_lacks_its_last_chunk() {
+        let (entry, _) = crate::connections::ConnectionTable::default().add_connection(-1);
+        entry.state.record_read(b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+        std::thread::sleep(Duration::from_millis(20));
+        let (read_at, chunk) = (Instant::now(), format!("10000\r\n{}\r\n", " ".repeat(1 << 16)));
+        (0..1000).for_each(|_| entry.state.record_read(chunk.as_bytes()));
+        entry.state.record_read(b"0\r\n\r\n");
+        let min_time = Instant::now() - entry.state.boundaries.lock().get_max_request_age();
+        assert!(min_time >= read_at, "the feed may have arrived before its last chunk");
+    }
+
+    #[test]
     fn a_pipelined_request_arrives_when_its_predecessor_is_answered() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();

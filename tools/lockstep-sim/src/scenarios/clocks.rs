@@ -321,3 +321,23 @@ fn clock_step_that_neither_node_has_sampled_reorders_no_write() {
         assert_order_across_step(simulation, leader, followers, followers[1]);
     });
 }
+
+/// The later write gets a low timestamp between two samples of the log time.
+#[test]
+#[should_panic(expected = "left: Ok(2)\n right: Err(NoQuorum)")]
+fn brief_backward_clock_step_reorders_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        let arrived_at = simulation.now;
+        simulation.run_for_millis(100);
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, -900_000));
+        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+        simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, 0));
+        simulation.change_leader(leader, followers[1]);
+        let mut request = create_request();
+        request.client.request_age = simulation.now - arrived_at;
+        let result = simulation.run_request(followers[0], request, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
+    });
+}
