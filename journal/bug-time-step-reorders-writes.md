@@ -40,4 +40,5 @@ arrived up to about a second before it, or since its node last reached a leader.
 **Also open: a brief backward step.** An independent model tester set all clocks back by 0.3 or 1 s for about 0.3 s, and
 then changed the leader. A delayed write reverted a later one in 5 of 5 rounds on real processes. The likely cause is that
 the leader stamps with its own clock at once, while the log time is sampled once a second. No fix has been tried.
-`brief_backward_clock_step_reorders_no_write` is expected to fail.
+`brief_backward_clock_step_reorders_no_write` is expected to fail. It steps only the leader's clock, which is within the
+fault model, and passes without the step.

@@ -331,9 +331,9 @@ fn brief_backward_clock_step_reorders_no_write() {
         let arrived_at = simulation.now;
         simulation.run_for_millis(100);
         simulation.checker.lock().has_wall_clock_errors = true;
-        simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, -900_000));
+        simulation.hosts[leader].clock.set_error(0.0, -900_000);
         assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, 0));
+        simulation.hosts[leader].clock.set_error(0.0, 0);
         simulation.change_leader(leader, followers[1]);
         let mut request = create_request();
         request.client.request_age = simulation.now - arrived_at;
