@@ -16,3 +16,7 @@ be backed off.
 **Test.** `preparation_for_another_index_keeps_the_crashes_of_its_payload`.
 
 **Cost.** While a payload is backed off, it is also refused for the index in which it fits, as in the last release.
+
+**Open.** Another model tester found that a success with another `version` counts as another operation, so a later request
+can get 413, as in 0.2.0. No fix has been tried. `preparation_with_another_version_clears_the_crashes_of_its_payload` is
+expected to fail.

@@ -11,3 +11,8 @@
 **Test.** `a_repeated_flat_row_restores_no_key_that_version_2_has_removed`.
 
 **Cost.** One pass over such a row. A different `POST` with the same version that only adds such a key cannot be distinguished from a repeat, so its key counts as outdated.
+
+**Open.** Another model tester found two cases, for which no fix has been tried. A repeated `PUT` of the dotted key still
+restores it, and a newer filter then deletes the document (`a_repeated_update_deletes_no_document_of_version_2`). And the cost
+above loses a column that 0.2.0 stores (`a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_2`).
+The fix stays, because its bug deleted a document after a plain repeat.

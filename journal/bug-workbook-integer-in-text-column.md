@@ -16,6 +16,7 @@ for ids are unchanged.
 
 **Negative numbers.** Another model tester found `-1400` beside `14.00`. They are now padded too, and the first test
 has them. They first got the zeros of the positive section of the format, which a third tester noticed.
+A fourth found that a space in the negative section then disabled the padding.
 
 **Open.** A digit mask without decimals is not applied to a negative number. No fix has been tried, and
 `a_negative_number_keeps_the_zeros_of_a_digit_mask` is expected to fail.

@@ -144,6 +144,13 @@ impl ArrivalTime {
         bounds.filter(|bounds| bounds.max < expected).map(|bounds| bounds.min).min()
     }
 
+    /// Whether the submitter's samples allow the logged `timestamp` to be over
+    /// [`MAX_CONCURRENT_INTERVAL`] after this arrival.
+    pub fn may_precede_timestamp(&self, timestamp: TimestampMicros) -> bool {
+        let interval = MAX_CONCURRENT_INTERVAL.as_micros() as u64;
+        self.log_time.is_none_or(|bounds| timestamp > bounds.min + interval)
+    }
+
     /// Intersects the strict bounds with those of another attempt of the same write.
     pub fn narrow_bounds(&mut self, other: &Self) {
         self.strict_earliest = self.strict_earliest.max(other.strict_earliest);

@@ -484,3 +484,13 @@ fn a_late_key_is_removed_below_a_path_that_a_replacement_stored_twice() {
         "the dotted key remains"
     );
 }
+
+#[test]
+#[should_panic(expected = "the new column is lost")]
+fn a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_2() {
+    let engine = create_upgraded_engine(&[(1, r#"POST"p":"M""#), (2, r#""p":"L""#)], &[]);
+    let task = create_task(1, r#"POST"p":"M","p.eu":42"#).with_version(1);
+    assert_eq!(engine.apply_task(task).error, None);
+    let expected = create_row(1, r#""p":"L","p.eu":42"#);
+    assert_eq!(read_last_document(&engine), Some(expected), "the new column is lost");
+}

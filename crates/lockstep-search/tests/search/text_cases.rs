@@ -358,6 +358,12 @@ fn a_last_stop_word_is_no_required_prefix() {
     let engine = TestEngine::with_index(json!({"stopWords": ["in"]}), documents);
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in"})), [2, 1], "the stop word is required");
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [2, 1]);
+}
+
+#[test]
+fn a_lone_stop_word_is_a_prefix() {
+    let documents = json!([{"id": 1, "name": "Intake hose 3/8"}, {"id": 2, "name": "Hose 3/8 in"}]);
+    let engine = TestEngine::with_index(json!({"stopWords": ["in"]}), documents);
     assert_eq!(engine.search_ids(json!({"q": "in"})), [1]);
 }
 

@@ -436,6 +436,7 @@ async fn an_integer_in_a_string_column_keeps_the_decimals_of_its_format() -> Res
     for (format_code, other_price, suffix, expected) in [
         ("0.0000", 13.046, ":string", json!(["14.0000", "13.0460"])),
         ("0.00", 13.0, ":string", json!(["14.00", "13.00"])),
+        (r"0.00_ ;[Red]\-0.00\ ", -13.0, ":string", json!(["14.00", "-13.00"])),
         ("0.000;[Red]-0", -13.0, ":string", json!(["14.000", "-13"])),
         ("0.000;(0.0)", -13.0, ":string", json!(["14.000", "-13.0"])),
         ("0.00", -13.0, ":string", json!(["14.00", "-13.00"])),

@@ -194,3 +194,22 @@ fn page_error_in_a_preparation_reloads_the_index() {
         assert_eq!(simulation.run_request(host, create_request(), MEDIUM_BYTES), Ok(1));
     });
 }
+
+#[test]
+#[should_panic(expected = "the success has kept the crashes")]
+fn preparation_with_another_version_clears_the_crashes_of_its_payload() {
+    run_cluster(1, |simulation, host, _| {
+        let bug = || Some(PreparationFault::Bug);
+        for (number, fault) in [("1", bug()), ("2", None), ("2", bug()), ("2", None)] {
+            simulation.get_process(host).engine.set_preparation_fault(fault);
+            let mut operation = create_document_write(VALID_INDEX);
+            if let TaskOperation::Index(IndexOperation::WriteDocuments { version, .. }) =
+                &mut operation
+            {
+                *version = number.parse().ok();
+            }
+            let result = simulation.run_request(host, TaskRequest::new(operation), MEDIUM_BYTES);
+            assert_ne!(result, Err(ErrorCode::PayloadTooLarge), "the success has kept the crashes");
+        }
+    });
+}

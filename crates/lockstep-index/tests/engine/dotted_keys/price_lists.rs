@@ -318,3 +318,11 @@ fn a_repeated_dotted_key_succeeds_within_merged_past_values() {
     ];
     assert_repeats_change_nothing(&writes, &[2]);
 }
+
+#[test]
+#[should_panic(expected = "left: None")]
+fn a_repeated_update_deletes_no_document_of_version_2() {
+    let key = (2, r#""q.supplier":"south""#);
+    let writes = [(1, r#""q":{"supplier":"north"}"#), key, (3, r#""q":null"#)];
+    assert_repeat_is_ignored(&writes, &[(4, SOUTH_DELETION)], key);
+}

@@ -183,7 +183,7 @@ pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
     // Without conditions, a second section formats the negative numbers and has their sign.
     if value < 0.0 && sections.len() > 1 && sections[0].condition.is_none() {
         sections.remove(0);
-        sections[0].tokens.retain(|token| !matches!(token, Token::Literal('-' | '(' | ')')));
+        sections[0].tokens.retain(|token| !matches!(token, Token::Literal('-' | '(' | ')' | ' ')));
     }
     let section = sections.into_iter().find(|it| it.accepts_number(value))?;
     let count_zeros = |tokens: &[Token]| {

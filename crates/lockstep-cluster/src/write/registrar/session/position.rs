@@ -252,7 +252,13 @@ impl Session<'_> {
                         // A task that arrived after such a listing was compared when it passed.
                         let time =
                             arrived_at.filter(|time| !is_listed_in_order || *time < listed_at);
-                        time.unwrap_or(listed_at) + age > timestamp
+                        let time = time.unwrap_or(listed_at);
+                        // After a listing out of order, a later task may be uncompared, and `time`
+                        // is on an earlier leader's clock. Both lower bounds allow for its error.
+                        time + age > timestamp
+                            || (logged_order.is_some() && !is_listed_in_order)
+                                && time > since
+                                && arrival_time.may_precede_timestamp(time)
                     }
                 };
                 let older_tasks = list_tasks_since(state, since, end_uid, &position.index_uids);
