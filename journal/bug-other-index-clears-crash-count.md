@@ -17,6 +17,17 @@ be backed off.
 
 **Cost.** While a payload is backed off, it is also refused for the index in which it fits, as in the last release.
 
-**Open.** Another model tester found that a success with another `version` counts as another operation, so a later request
-can get 413, as in 0.2.0. No fix has been tried. `preparation_with_another_version_clears_the_crashes_of_its_payload` is
-expected to fail.
+## A success with another version
+
+**Found by** another independent model tester. 0.2.0 has the bug too.
+
+**How it showed.** After two kills, a feed got 413 although it had succeeded with another `version` between them.
+
+**Cause.** The hash of an operation included its `version`.
+
+**Fix.** The hash omits `version`.
+
+**Test.** `preparation_with_another_version_clears_the_crashes_of_its_payload`.
+
+**Cost.** A success with an old version, which skips the documents, clears the count too. The payload then gets two
+more attempts.

@@ -196,7 +196,6 @@ fn page_error_in_a_preparation_reloads_the_index() {
 }
 
 #[test]
-#[should_panic(expected = "the success has kept the crashes")]
 fn preparation_with_another_version_clears_the_crashes_of_its_payload() {
     run_cluster(1, |simulation, host, _| {
         let bug = || Some(PreparationFault::Bug);

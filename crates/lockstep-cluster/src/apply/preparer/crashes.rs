@@ -133,6 +133,14 @@ impl CrashCounter {
     }
 }
 
+/// Ignores `version`, which a client may renew for each retry.
 fn hash_operation(operation: &IndexOperation) -> Digest {
-    Digest(blake3::hash(&encode_tagged(operation)).into())
+    let mut operation = operation.clone();
+    if let IndexOperation::WriteDocuments { version, .. }
+    | IndexOperation::DeleteDocumentsById { version, .. }
+    | IndexOperation::DeleteDocumentsByFilter { version, .. } = &mut operation
+    {
+        *version = None;
+    }
+    Digest(blake3::hash(&encode_tagged(&operation)).into())
 }
