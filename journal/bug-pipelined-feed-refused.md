@@ -15,5 +15,17 @@ body, with a margin of 128 KiB for TLS. A chunked body gains this only from larg
 
 **Cost.** One `ioctl` for each read of a body above 128 KiB, not measured.
 
-**Open.** Another model tester saw the 503 in 2 of 12 rounds with chunks of 64 KiB. No fix has been tried.
-`a_chunked_feed_has_not_arrived_while_its_socket_lacks_its_last_chunk` is expected to fail.
+## Chunked bodies
+
+**Found by** another independent model tester, who saw the 503 in 2 of 12 rounds with chunks of 64 KiB.
+
+**Cause.** The length of a chunked body is unknown, so the node cannot compare it with the unread bytes.
+
+**Fix.** It compares afterward. Each read within a chunked body records the time and an upper bound of the bytes that
+have arrived. If the request is incomplete once all those are read, its end had not arrived at that time.
+
+**Test.** `a_chunked_feed_has_not_arrived_while_its_socket_lacks_its_last_chunk`, and for the bound
+`a_sample_postdates_a_chunked_body_only_if_it_excludes_the_last_chunk`.
+
+**Cost.** One `ioctl` for each read of a chunked body, not measured. The margin is up to 64 KiB and one read larger
+than with `Content-Length`.

@@ -222,7 +222,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the feed may have arrived before its last chunk")]
     fn a_chunked_feed_has_not_arrived_while_its_socket_lacks_its_last_chunk() {
         let (entry, _) = crate::connections::ConnectionTable::default().add_connection(-1);
         entry.state.record_read(b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
@@ -254,6 +253,23 @@ mod tests {
         socket.record_response();
         assert!(socket.get_wait_start_time().elapsed() >= MAX_REQUEST_DURATION);
         assert!(socket.get_arrival_time() >= responded_at);
+    }
+
+    /// A known issue. The kernel has the times of the connection and of its last byte only.
+    #[test]
+    #[should_panic(expected = "the write may have arrived before it was sent")]
+    fn a_pipelined_write_has_not_arrived_while_its_connection_idles_in_the_listen_backlog() {
+        const IDLE_DURATION: Duration = Duration::from_secs(2);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::thread::sleep(IDLE_DURATION);
+        let min_time = Instant::now() - 2 * MAX_TICK_DURATION;
+        client.write_all(b"DELETE / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n").unwrap();
+        let (server, _) = listener.accept().unwrap();
+        server.peek(&mut [0]).unwrap();
+        // A stall of this thread within one call makes its result later.
+        let start = (0..3).filter_map(|_| find_backlog_start(server.as_raw_fd())).min().unwrap();
+        assert!(start >= min_time, "the write may have arrived before it was sent");
     }
 
     #[test]

@@ -77,6 +77,11 @@ impl ConnectionState {
                 boundaries.record_missing_end(now);
             }
         }
+        if boundaries.is_in_chunked_body() {
+            let now = std::time::Instant::now();
+            let max_bytes = count_unread_bytes(self.socket) + MAX_TLS_BUFFER_BYTES;
+            boundaries.record_unread_bytes(now, max_bytes);
+        }
     }
 
     pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {

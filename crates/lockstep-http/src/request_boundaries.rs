@@ -1,10 +1,14 @@
 //! Finds the ends of the requests in a connection's plaintext. hyper does not tell whether it has
 //! read past the current request. It closes a connection with invalid framing, so none is handled.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// Holds the name and the value of a `Content-Length` header.
 const MAX_LINE_PREFIX_BYTES: usize = 48;
+
+/// Limits `arrival_samples` to one entry for this many bytes of the receive buffer.
+const ARRIVAL_SAMPLE_INTERVAL_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Default)]
 enum Section {
@@ -39,12 +43,17 @@ pub(crate) struct RequestBoundaries {
     /// `reading_since` at the end of the first request without a response, if that end was read
     /// after the previous response.
     min_arrival_time: Option<Instant>,
+    /// The bytes of all reads.
+    read_bytes: u64,
+    /// For offsets in the plaintext above `read_bytes`, a time at which no later byte had arrived.
+    arrival_samples: BTreeMap<u64, Instant>,
 }
 
 impl RequestBoundaries {
     pub fn record_read(&mut self, mut bytes: &[u8]) {
         self.reading_since
             .get_or_insert_with(|| self.backlog_since.take().unwrap_or_else(Instant::now));
+        self.read_bytes += bytes.len() as u64;
         while !bytes.is_empty() {
             self.has_partial_request = true;
             if let Section::Data { remaining_bytes, is_chunk } = self.section {
@@ -68,6 +77,22 @@ impl RequestBoundaries {
             }
             bytes = rest;
         }
+        // This follows the parsing, so it applies only to requests that end after `read_bytes`.
+        while let Some(sample) = self.arrival_samples.first_entry()
+            && *sample.key() <= self.read_bytes
+        {
+            self.reading_since = self.reading_since.max(Some(sample.remove()));
+        }
+    }
+
+    pub fn is_in_chunked_body(&self) -> bool {
+        matches!(self.section, Section::ChunkSize | Section::Data { is_chunk: true, .. })
+    }
+
+    /// Records that at most `max_bytes` beyond the recorded reads had arrived at `time`.
+    pub fn record_unread_bytes(&mut self, time: Instant, max_bytes: u64) {
+        let offset = (self.read_bytes + max_bytes).next_multiple_of(ARRIVAL_SAMPLE_INTERVAL_BYTES);
+        self.arrival_samples.insert(offset, time);
     }
 
     /// Returns a lower bound of the bytes that the request in progress lacks.
@@ -170,6 +195,24 @@ mod tests {
             assert!(if was_empty { age <= read_at.elapsed() } else { age >= DELAY }, "{age:?}");
             boundaries.record_response();
             assert_eq!(boundaries.get_max_request_age(), Duration::MAX);
+        }
+    }
+
+    #[test]
+    fn a_sample_postdates_a_chunked_body_only_if_it_excludes_the_last_chunk() {
+        let chunks = format!("1000\r\n{}\r\n", " ".repeat(0x1000)).repeat(50) + "0\r\n\r\n";
+        let later_request = "PUT / HTTP/1.1\r\nContent-Length: 200000\r\n\r\n";
+        let bytes = [&chunks, later_request, &" ".repeat(200_000)].concat().into_bytes();
+        for read_size in [1, 5000, bytes.len()] {
+            for unread_bytes in [chunks.len() / 2, chunks.len()] {
+                let mut boundaries = RequestBoundaries::default();
+                boundaries.record_read(b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+                let sampled_at = Instant::now() + Duration::from_secs(1);
+                boundaries.record_unread_bytes(sampled_at, unread_bytes as u64);
+                bytes.chunks(read_size).for_each(|bytes| boundaries.record_read(bytes));
+                let expected = unread_bytes < chunks.len() && read_size < bytes.len();
+                assert_eq!(boundaries.min_arrival_time == Some(sampled_at), expected);
+            }
         }
     }
 
