@@ -218,3 +218,20 @@ fn new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift() {
         simulation.wait_for_uid(&feed).expect("a truncated task counts as a conflict");
     });
 }
+
+/// A known issue. After the step, the first task's timestamp is above that of the write's arrival.
+#[test]
+#[should_panic(expected = "an earlier task counts as a later one")]
+fn new_leader_refuses_no_write_for_a_task_before_a_backward_clock_step() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        simulation.register_document(leader, 1);
+        simulation.run_for_millis(1000);
+        simulation.checker.lock().has_wall_clock_errors = true;
+        simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, -10_000_000));
+        simulation.run_for_millis(4000);
+        simulation.crash_host(leader);
+        let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.wait_for_uid(&write).expect("an earlier task counts as a later one");
+    });
+}
