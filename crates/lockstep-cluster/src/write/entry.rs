@@ -171,6 +171,20 @@ impl Entry {
         entry
     }
 
+    /// Whether this write may have the client's idempotency key of `record`, a write to `index_uids`.
+    pub fn may_have_key(&self, record: &RegisterTask, index_uids: &[String]) -> bool {
+        let key = &record.idempotency_key;
+        match &self.work.submission {
+            _ if key.is_generated => false,
+            // The logged queue has no keys.
+            None => self.position.index_uids == index_uids,
+            Some(own) => {
+                own.record.idempotency_key.key == key.key
+                    && own.record.authorizing_key_uid == record.authorizing_key_uid
+            }
+        }
+    }
+
     /// Fails with the refusal of a write that its submitter or its client has given up.
     pub fn record_arrival(&mut self, arrival: Arrival, close_at: Instant) -> Result<(), ApiError> {
         let Arrival { submission, cost, is_late, arrived_at, deadline, responder, .. } = arrival;

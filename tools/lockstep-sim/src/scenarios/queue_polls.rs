@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lockstep_cluster::TaskRequest;
 use lockstep_tasks::MAX_QUEUED_WRITE_COUNT;
 use lockstep_types::ErrorCode;
@@ -11,6 +12,8 @@ use super::{LEASE_DURATION, list_links, run_scenario};
 use crate::simulation::Simulation;
 
 const WRITE_COUNT: usize = 200;
+/// Above `max_inline_bytes`.
+const STAGED_BYTES: usize = 140_000;
 
 impl Simulation {
     /// Sends conflicting writes to the host `index`, which wait behind the one queued write.
@@ -22,6 +25,14 @@ impl Simulation {
         self.wait_for_queue_length(index, write_count + 1);
         self.run_for_millis(5000);
         writes
+    }
+
+    /// Returns two attempts of one write with an idempotency key.
+    fn record_request_and_retry(&self, body_bytes: usize) -> [(TaskRequest, Option<Bytes>); 2] {
+        let request = TaskRequest { idempotency_key: Some("queued".into()), ..create_request() };
+        let original = self.record_request(request, 1, body_bytes);
+        let write_id = original.0.custom_metadata.as_ref().unwrap().parse().unwrap();
+        [original, self.checker.lock().writes.begin_attempt(write_id)]
     }
 
     fn measure_messages_per_second(&mut self) -> u64 {
@@ -141,5 +152,53 @@ fn full_queue_refuses_no_retry_of_a_registered_or_queued_write() {
         let expected = Ok(MAX_QUEUED_WRITE_COUNT as u64);
         assert_eq!(simulation.wait_for_uid(&original), expected);
         assert_eq!(simulation.wait_for_uid(&retries[1]), expected);
+    });
+}
+
+#[test]
+fn full_queue_of_a_new_leader_refuses_no_retry_of_a_queued_write() {
+    run_scenario(|simulation, leader, followers| {
+        let held = simulation.hold_deletion(leader);
+        simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 2);
+        let [original, retry] = simulation.record_request_and_retry(SMALL_BYTES);
+        let original = simulation.submit_request(followers[0], original.0, original.1);
+        simulation.wait_for_queue_length(followers[1], MAX_QUEUED_WRITE_COUNT);
+        simulation.run_for_millis(1000);
+        // The new leader learns the key only from the original's submitter.
+        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+        simulation.change_leader(leader, followers[1]);
+        simulation.run_for_millis(1000);
+        let retry = simulation.submit_request(followers[1], retry.0, retry.1);
+        assert_eq!(simulation.wait_for_uid(&retry), Err(ErrorCode::WriteOutcomeUnknown));
+        simulation.router.lock().blocked_links.clear();
+        simulation.run_for_millis(5000);
+        let other = TaskRequest { idempotency_key: Some("other".into()), ..create_request() };
+        let result = simulation.run_request(followers[1], other, SMALL_BYTES);
+        assert_eq!(result, Err(ErrorCode::TooManyRequests));
+        drop(held);
+        assert_eq!(simulation.wait_for_uid(&original), Ok(MAX_QUEUED_WRITE_COUNT as u64 - 1));
+    });
+}
+
+/// A known issue. Each of these writes is copied to every member and calls the leader.
+#[test]
+#[should_panic(expected = "each refusal takes several messages")]
+fn message_rate_does_not_grow_with_the_refusals_of_staged_writes() {
+    run_scenario(|simulation, leader, followers| {
+        let _held = simulation.hold_deletion(leader);
+        simulation.queue_many_writes(leader, MAX_QUEUED_WRITE_COUNT - 1);
+        let idle_rate = simulation.measure_messages_per_second();
+        let writes = Vec::from_iter(
+            (0..60)
+                .map(|_| simulation.send_request(followers[0], create_request(), 1, STAGED_BYTES)),
+        );
+        let rate = simulation.measure_messages_per_second();
+        for write in &writes {
+            assert_eq!(simulation.wait_for_uid(write), Err(ErrorCode::TooManyRequests));
+        }
+        assert!(
+            rate < idle_rate + 100,
+            "each refusal takes several messages: {rate} a second, against {idle_rate}"
+        );
     });
 }

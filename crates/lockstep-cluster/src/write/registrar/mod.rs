@@ -195,7 +195,10 @@ impl Registrar {
         };
         // A concurrent request with the client's key may have been registered while this one waited.
         if let (Some(submission), Ok(WriteStatus::Rejected(error))) = (&keyed_submission, &outcome)
-            && error.code == ErrorCode::NoQuorum
+            && matches!(
+                error.code,
+                ErrorCode::NoQuorum | ErrorCode::NoSpaceLeftOnDevice | ErrorCode::PayloadTooLarge
+            )
             && let Ok(Some(task)) =
                 consensus.read_state(|state| submission.find_original_task(state))
         {

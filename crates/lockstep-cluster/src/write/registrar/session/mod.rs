@@ -345,8 +345,26 @@ impl<'a> Session<'a> {
         Some(Err(if is_undecided {
             AttemptError::OutcomeUnknown
         } else {
-            AttemptError::Refused(error)
+            AttemptError::Refused(self.convert_refusal(submission, error))
         }))
+    }
+
+    /// `error` tells the client that its write is not registered. Returns `write_outcome_unknown`
+    /// instead if another entry may register it under the same idempotency key.
+    fn convert_refusal(&self, submission: &Submission, error: ApiError) -> ApiError {
+        let Submission { request_id, record, index_uids, .. } = submission;
+        let mut others = self.entries.iter().filter(|entry| entry.position.id != *request_id);
+        // The submitter converts `no_quorum`.
+        if matches!(error.code, ErrorCode::NoQuorum | ErrorCode::WriteOutcomeUnknown)
+            || !others.any(|entry| entry.may_have_key(record, index_uids))
+        {
+            return error;
+        }
+        let message = format!(
+            "Another request with this `Idempotency-Key` may be in the write queue. Retry the write \
+             with the same key. This attempt ended with: {error}"
+        );
+        ApiError::new(ErrorCode::WriteOutcomeUnknown, message)
     }
 
     fn handle_reply(&mut self, proposal: Proposal, reply: Reply) {
@@ -418,7 +436,10 @@ impl<'a> Session<'a> {
     }
 
     /// Removes an unlisted write, and closes a listed one. Has no effect on a proposed write.
-    fn refuse_write(&mut self, offset: usize, error: ApiError) {
+    fn refuse_write(&mut self, offset: usize, mut error: ApiError) {
+        if let Some(submission) = &self.entries[offset].work.submission {
+            error = self.convert_refusal(submission, error);
+        }
         let Entry { position, work } = &mut self.entries[offset];
         match work.listing {
             _ if position.is_proposed => {}

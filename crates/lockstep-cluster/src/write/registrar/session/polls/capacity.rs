@@ -15,7 +15,9 @@ impl Session<'_> {
                 matches!(&record.operation, TaskOperation::Index(it) if it.has_write_set());
             let scope = Scope::new(record.operation.task_type(), has_write_set);
             let mut position = Position::new(0, index_uids, scope, false);
-            if !self.is_blocked_by_listed_write(&mut position) || self.may_repeat_write(&record) {
+            if !self.is_blocked_by_listed_write(&mut position)
+                || self.may_repeat_write(&record, &position.index_uids)
+            {
                 return false;
             }
             // The unlisted writes of the same index are listed first.
@@ -41,11 +43,10 @@ impl Session<'_> {
     }
 
     /// Whether a task or an entry may have the idempotency key of `record`.
-    fn may_repeat_write(&self, record: &RegisterTask) -> bool {
+    fn may_repeat_write(&self, record: &RegisterTask, index_uids: &[String]) -> bool {
         let (consensus, key) = (&self.registrar.context.consensus, &record.idempotency_key);
-        let mut submissions = self.entries.iter().map(|entry| entry.work.submission.as_ref());
         !key.is_generated
-            && (submissions.any(|it| it.is_none_or(|it| it.record.idempotency_key.key == key.key))
+            && (self.entries.iter().any(|entry| entry.may_have_key(record, index_uids))
                 || !matches!(
                     consensus.read_state(|state| state.find_original_task(record)),
                     Ok(None)
