@@ -180,6 +180,31 @@ fn full_queue_of_a_new_leader_refuses_no_retry_of_a_queued_write() {
     });
 }
 
+#[test]
+#[should_panic(expected = "TooManyRequests")]
+fn full_queue_refuses_no_retry_of_a_reserved_write() {
+    run_scenario(|simulation, leader, followers| {
+        let _held = simulation.hold_deletion(leader);
+        let [(request, _), retry] = simulation.record_request_and_retry(SMALL_BYTES);
+        let body = Box::pin(futures::stream::pending());
+        let original = simulation.submit_stream(followers[0], request, body);
+        simulation.wait_for_queue_length(leader, 2);
+        for _ in 2..MAX_QUEUED_WRITE_COUNT {
+            simulation.run_for_millis(2);
+            simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        }
+        simulation.wait_for_queue_length(followers[1], MAX_QUEUED_WRITE_COUNT);
+        let retry = simulation.submit_request(followers[1], retry.0, retry.1);
+        assert_eq!(simulation.wait_for_uid(&retry), Err(ErrorCode::WriteOutcomeUnknown));
+        for body_bytes in [SMALL_BYTES, STAGED_BYTES] {
+            let other = TaskRequest { idempotency_key: Some("other".into()), ..create_request() };
+            let result = simulation.run_request(followers[1], other, body_bytes);
+            assert_eq!(result, Err(ErrorCode::TooManyRequests));
+        }
+        assert!(original.get().is_none(), "the original has left the queue");
+    });
+}
+
 /// A known issue. Each of these writes is copied to every member and calls the leader.
 #[test]
 #[should_panic(expected = "each refusal takes several messages")]
