@@ -114,4 +114,19 @@ is still linear for each write, and `Session::run` still drains its arrivals wit
 
 **After these fixes** the overload remains. Six clusters ran side by side for 110 s on one core each, with a burst of 3,000
 writes. At 075b9b4, 0, 2,200 and 2,908 writes were then unacknowledged, and at 60ca6d0 4,266, 3,916 and 3,101. Both
-builds had periods of 10 s with about 3 writes a second or fewer. No test reproduces that.
+builds had periods of 10 s with about 3 writes a second or fewer.
+
+## What remains
+
+**Test.** `message_rate_does_not_grow_with_the_refusals_of_staged_writes` is expected to fail. It counts one remaining
+cost of refusals, and does not reproduce the collapse on a starved core. A write above 128 KiB has a reservation, so it
+skips `write.capacity`: its body is announced to every member, and it calls the leader before it gets 429. Sixty such
+refusals raise the cluster's messages from 260 to 1,484 a second over 5 s, which is about 100 for each.
+
+**Considered, and not built.** None of these was measured.
+
+| Change | Reason |
+| --- | --- |
+| Refuse such a write before its body is staged | It would refuse feeds that today get a position once they have arrived, and needs the request's hash to recognize a retry |
+| Bound the arrivals that `Session::run` handles between two passes | A pass would close the writes whose heartbeats are still in the channel, and register writes ahead of earlier ones there, which are then refused |
+| Bound or cache the scan in `list_tasks_since` | A bound refuses writes without a conflict, and an error in a cache reorders writes. The scan runs only for a write that is older than the session or than its last 16,384 tasks |
