@@ -140,7 +140,7 @@ impl Applier {
                 Step::Apply { batch, session_nonce } => {
                     self.apply_within_attempt_limit(batch, None, session_nonce, &attempts).await
                 }
-                Step::CopyFrom(address) => self.copy_batch(&address, &attempts).await,
+                Step::CopyFrom(addresses) => self.copy_batch(&addresses, &attempts).await,
             };
             if !matches!(result, Err(ApplierError::AttemptsExhausted { .. })) {
                 self.leases.set_needs_retry_permit(false);
@@ -168,31 +168,36 @@ impl Applier {
                 read.skipped_task_uids = state.list_lost_task_uids().cloned().collect()
             });
         }
-        select_step(&self.state.get_progress(), state, |uid| self.peers.find_batch_source(uid))
+        select_step(&self.state.get_progress(), state, |uid| self.peers.list_batch_sources(uid))
     }
 
-    /// Applies the next batch from a peer's log, or its checkpoint if that log begins later.
+    /// Applies the next batch from a peer's log, or its checkpoint if that log begins later. A peer that
+    /// has itself copied the batch lacks it in its log, so each of `addresses` is asked.
     async fn copy_batch(
         &self,
-        address: &str,
+        addresses: &[String],
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
         let session_nonce = self.state.get_session_nonce();
         let batch_uid = count_batches(self.state.get_progress().staged_position);
-        match fetch_batch(&self.context, address, batch_uid).await {
-            Some(BatchCopy::Batch(batch)) => {
-                let keys = self.context.peer_keys.fetch_list(&self.context, address);
-                keys.await.map_err(TransferError::PeerKeys)?;
-                let copy_hash = Some(batch.compute_input_hash());
-                return self
-                    .apply_within_attempt_limit(batch, copy_hash, session_nonce, attempts)
-                    .await;
+        for address in addresses {
+            match fetch_batch(&self.context, address, batch_uid).await {
+                Some(BatchCopy::Batch(batch)) => {
+                    let keys = self.context.peer_keys.fetch_list(&self.context, address);
+                    keys.await.map_err(TransferError::PeerKeys)?;
+                    let copy_hash = Some(batch.compute_input_hash());
+                    return self
+                        .apply_within_attempt_limit(batch, copy_hash, session_nonce, attempts)
+                        .await;
+                }
+                Some(BatchCopy::Truncated) => {
+                    match self.snapshots.transfer_without_leader().await {
+                        Err(TransferError::NoSource(_)) => {}
+                        result => return Ok(result?),
+                    }
+                }
+                None => {}
             }
-            Some(BatchCopy::Truncated) => match self.snapshots.transfer_without_leader().await {
-                Err(TransferError::NoSource(_)) => {}
-                result => return Ok(result?),
-            },
-            None => {}
         }
         tokio::time::sleep(self.context.config.lease_renewal_interval).await;
         Ok(())

@@ -15,15 +15,15 @@ pub(super) enum Step {
         batch: PlannedBatch,
         session_nonce: u64,
     },
-    /// There is no leader, and the peer at this address is ahead.
-    CopyFrom(String),
+    /// There is no leader, and the peers at these addresses are ahead.
+    CopyFrom(Vec<String>),
 }
 
 /// Returns `None` when there is nothing to do.
 pub(super) fn select_step(
     progress: &Progress,
     state: &TaskState,
-    find_batch_source: impl FnOnce(BatchUid) -> Option<String>,
+    list_batch_sources: impl FnOnce(BatchUid) -> Vec<String>,
 ) -> Option<Step> {
     if let Some(restore) = progress.pending_restore {
         return Some(Step::Restore(restore));
@@ -41,7 +41,7 @@ pub(super) fn select_step(
     if let Some(batch) = plan_batch(state, uid) {
         return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
     }
-    find_batch_source(uid).map(Step::CopyFrom)
+    Some(list_batch_sources(uid)).filter(|addresses| !addresses.is_empty()).map(Step::CopyFrom)
 }
 
 #[cfg(test)]
@@ -79,7 +79,7 @@ mod tests {
                 progress.unverified_reports.push_back(BatchReport { revision: 0, result });
             }
         }
-        let has_step = |state: &TaskState| select_step(&progress, state, |_| None).is_some();
+        let has_step = |state: &TaskState| select_step(&progress, state, |_| Vec::new()).is_some();
         assert!(has_step(&state));
         apply_command(&mut state, Command::FailTask { task_uid: 2 });
         assert!(has_step(&state));

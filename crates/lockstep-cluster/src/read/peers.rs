@@ -118,14 +118,15 @@ impl PeerMonitor {
         self.list_peers(|position| newest.is_some() && position.task_count >= newest)
     }
 
-    /// Returns the address of a peer that has the batch `uid`, if there is no leader to send it.
-    pub fn find_batch_source(&self, uid: BatchUid) -> Option<String> {
+    /// Returns the addresses of the peers that have applied the batch `uid`, if there is no leader to
+    /// send it.
+    pub fn list_batch_sources(&self, uid: BatchUid) -> Vec<String> {
         let view = self.context.consensus.get_view();
         if view.leader_id.is_some() {
-            return None;
+            return Vec::new();
         }
         let ids = self.list_peers(|position| position.batch_count > uid && !position.is_fresh);
-        ids.iter().find_map(|id| Some(view.members.get(id)?.address.clone()))
+        ids.iter().filter_map(|id| Some(view.members.get(id)?.address.clone())).collect()
     }
 
     fn is_recent(&self, sent_at: Duration) -> bool {

@@ -433,3 +433,35 @@ async fn voter_below_the_retention_floor_copies_from_a_read_replica_without_a_le
     })
     .await
 }
+
+/// Peers are asked in the order of their ids.
+#[tokio::test]
+async fn node_copies_batches_although_the_first_peer_has_only_copies() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let mut nodes = Vec::new();
+    for node in
+        [2, cluster.join_node(0, &["--non-voting"])?, cluster.join_node(0, &["--non-voting"])?]
+    {
+        cluster.wait_until_fresh(&[node]).await?;
+        nodes.push((wait_for_status_field(&cluster, node, "/id").await?.to_string(), node));
+    }
+    nodes.sort();
+    let [first, second, source] = [0, 1, 2].map(|index| nodes[index].1);
+    add_parts(&cluster, source, 0..1).await?;
+    cluster.verify_convergence().await?;
+    cluster.kill_nodes(&[first, second]);
+    let last_uid = add_parts(&cluster, source, 1..5).await?;
+    wait_for_status_number(&cluster, source, "/lastAppliedTaskUid", |uid| uid >= last_uid).await?;
+    cluster.kill_nodes(&[0, 1]);
+    wait_until("the source knows no leader", async || {
+        ensure!(cluster.get_client(source).get_json("/cluster").await?["leader"].is_null());
+        Ok(())
+    })
+    .await?;
+    for node in [first, second] {
+        cluster.start_node(node)?;
+        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= last_uid)
+            .await?;
+    }
+    Ok(())
+}
