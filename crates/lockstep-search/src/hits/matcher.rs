@@ -81,8 +81,15 @@ impl<'a> Matcher<'a> {
                 Pattern::Term { namespace: Namespace::Codes | Namespace::PartialCodes, .. }
             )
         };
+        let matches_tokens = |alternative: &&Alternative| {
+            alternative.coverage.terms != 0
+                && !matches!(
+                    alternative.pattern,
+                    Pattern::Term { namespace: Namespace::Titles, .. }
+                )
+        };
         let (codes, mut alternatives): (Vec<_>, Vec<_>) =
-            query.alternatives.iter().filter(|it| it.coverage.terms != 0).partition(is_code);
+            query.alternatives.iter().filter(matches_tokens).partition(is_code);
         alternatives.sort_by_key(|alternative| {
             let precedence = match alternative.pattern {
                 Pattern::Phrase(_)

@@ -58,6 +58,7 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
             builder.get_phrase(term),
         );
     }
+    builder.add_last_stop_word();
     builder.add_title();
     add_code_spans(text, &mut builder.query);
     let is_degraded = builder.budget.is_exhausted || text.tokens.has_truncated_token();
@@ -320,6 +321,29 @@ impl Builder<'_> {
         }
     }
 
+    /// A last stop word is a term because it may start another word. This adds its reading as itself.
+    fn add_last_stop_word(&mut self) {
+        let (text, terms) = (self.text, &self.text.terms);
+        let [.., _, Term { last_token, .. }] = terms[..] else { return };
+        if text.tokens.get(last_token).is_none_or(|token| token.kind != TokenKind::StopWord) {
+            return;
+        }
+        let (mut first, last) = (terms.len() - 1, terms.len() - 1);
+        self.query.optional_terms = 1 << last;
+        while first > 0
+            && terms[first].gap < Gap::Space
+            && terms[first - 1].kind != TermKind::Phrase
+        {
+            first -= 1;
+        }
+        if first < last {
+            let coverage =
+                Coverage { terms: 1 << last, pairs: 1 << (last - 1), ..Coverage::default() };
+            let tokens = text.iterate_tokens(terms[first].first_token, last_token);
+            self.query.add_verbatim_phrase(coverage, (Verbatim, Scope::All), tokens);
+        }
+    }
+
     fn add_title(&mut self) {
         let text = self.text;
         if !text.terms.is_empty() {
@@ -327,7 +351,11 @@ impl Builder<'_> {
                 text.tokens.iter().enumerate().filter(|(index, _)| !text.is_negated(*index));
             let mut key = String::with_capacity(text.text.len() + 8);
             write_title_key(tokens.map(|(_, token)| token.text), &mut key);
-            let coverage = Coverage { is_whole_query: true, ..Coverage::default() };
+            // A title that equals the query has its last stop word. `neighbors` excludes hash collisions.
+            let terms = self.query.optional_terms;
+            let (pairs, neighbors) = (terms >> 1, terms >> 1);
+            let coverage =
+                Coverage { terms, pairs, neighbors, is_whole_query: true, ..Coverage::default() };
             self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Titles, key, false);
         }
     }

@@ -168,7 +168,7 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     span.add_whole_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     span.add_partial_keys(Scope::PartNumbers, has_part_numbers, &mut query);
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
-    query.add_phrase(coverage, class, Phrase::from_tokens(text.tokens.iter()));
+    query.add_verbatim_phrase(coverage, class, text.tokens.iter());
     if span.key.len() >= MIN_CODE_KEY_BYTES
         && (has_part_numbers || text.tokens.iter().all(|token| is_plain(token.text)))
     {

@@ -12,7 +12,8 @@ mod tests;
 
 use compact_str::CompactString;
 use lockstep_index::analysis::{
-    AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, TokenList, Tokenizer,
+    AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, Token, TokenKind, TokenList,
+    Tokenizer,
 };
 use lockstep_index::{PrefixSearch, Settings};
 
@@ -119,6 +120,8 @@ pub struct Coverage {
     /// Terms beside a short part number that could be groups of a longer one. The match counts only
     /// in a document that has them as words.
     pub neighbors: TermMask,
+    /// The match counts only in a document that has [`Query::stop_word_phrase`].
+    pub needs_stop_words: bool,
 }
 
 impl Coverage {
@@ -176,6 +179,10 @@ pub struct Query {
     pub typo_candidates: Vec<TypoCandidate>,
     /// The minor words that are no terms. They are only highlighted.
     pub minor_words: Vec<String>,
+    /// A last stop word after other terms. A hit need not have a word that starts with it.
+    pub optional_terms: TermMask,
+    /// Consecutive tokens that include a stop word, such as those of `12345-A`, or none.
+    pub stop_word_phrase: Vec<String>,
     /// Words were left out because of a limit.
     pub is_degraded: bool,
 }
@@ -265,11 +272,7 @@ impl<'a> QueryText<'a> {
         self.options.settings.prefix_search != PrefixSearch::Disabled
     }
 
-    fn iterate_tokens(
-        &self,
-        first: usize,
-        last: usize,
-    ) -> impl Iterator<Item = lockstep_index::analysis::Token<'_>> + Clone {
+    fn iterate_tokens(&self, first: usize, last: usize) -> impl Iterator<Item = Token<'_>> + Clone {
         (first..=last).filter_map(|index| self.tokens.get(index))
     }
 
@@ -297,6 +300,24 @@ impl Query {
     ) {
         let pattern = Pattern::Term { namespace, text: text.into(), is_prefix };
         self.alternatives.push(Alternative { pattern, kind, scope, coverage });
+    }
+
+    /// Adds the phrase of `tokens`, whose stop words a match must have too. A query has only one.
+    fn add_verbatim_phrase<'t>(
+        &mut self,
+        coverage: Coverage,
+        class: (MatchKind, Scope),
+        tokens: impl Iterator<Item = Token<'t>> + Clone,
+    ) {
+        let needs_stop_words = tokens.clone().any(|token| token.kind == TokenKind::StopWord);
+        if needs_stop_words {
+            self.stop_word_phrase = tokens.clone().map(|token| token.text.to_owned()).collect();
+        }
+        self.add_phrase(
+            Coverage { needs_stop_words, ..coverage },
+            class,
+            Phrase::from_tokens(tokens),
+        );
     }
 
     fn add_phrase(

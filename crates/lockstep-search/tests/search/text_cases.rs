@@ -340,9 +340,7 @@ fn a_last_stop_word_is_completed_and_joined() {
     }
 }
 
-/// A known issue: see `journal/bug-last-stop-word.md`.
 #[test]
-#[should_panic(expected = "other parts are returned")]
 fn a_number_that_ends_in_a_stop_word_returns_no_other_part() {
     let documents = json!([{"id": 1, "sku": "12345-A"}, {"id": 2, "sku": "12345-B"}]);
     let engine = TestEngine::with_index(json!({"stopWords": ["a"]}), documents);
@@ -350,14 +348,72 @@ fn a_number_that_ends_in_a_stop_word_returns_no_other_part() {
     assert_eq!(engine.search_ids(json!({"q": "12345-A"})), [1], "other parts are returned");
 }
 
-/// A known issue: see `journal/bug-last-stop-word.md`.
 #[test]
-#[should_panic(expected = "the stop word is required")]
 fn a_last_stop_word_is_no_required_prefix() {
     let documents = json!([{"id": 1, "name": "Intake hose 3/8"}, {"id": 2, "name": "Hose 3/8 in"}]);
     let engine = TestEngine::with_index(json!({"stopWords": ["in"]}), documents);
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in"})), [2, 1], "the stop word is required");
     assert_eq!(engine.search_ids(json!({"q": "hose 3/8 in", "matchingStrategy": "all"})), [2, 1]);
+}
+
+#[test]
+fn many_completions_of_a_last_stop_word_hide_no_hit() {
+    let names = ["Socket 1/2 in drive", "Fuse 10A blade", "Socket 3/8 inch"].into_iter();
+    let names = names.chain(["Socket 1/2 inch", "Fuse 10 Amp"].repeat(30));
+    let documents = (901..).zip(names).map(|(id, name)| json!({"id": id, "name": name}));
+    let engine = TestEngine::with_index(json!({"stopWords": ["a", "in"]}), documents.collect());
+    for (query, id) in
+        [("socket 1/2 in", 901), ("socket 1/2in", 901), ("fuse 10a", 902), ("fuse 10 a", 902)]
+    {
+        for mut body in [
+            json!({}),
+            json!({"matchingStrategy": "all"}),
+            json!({"matchingStrategy": "frequency"}),
+        ] {
+            (body["q"], body["limit"], body["attributesToHighlight"]) =
+                (json!(query), json!(99), json!(["*"]));
+            let ids = engine.search_ids(body.clone());
+            assert!(ids.len() == 31 && ids.contains(&id), "{body}: {ids:?}");
+        }
+    }
+}
+
+#[test]
+fn a_mention_of_a_number_needs_its_stop_words_in_a_searched_attribute() {
+    for settings in
+        [json!({"stopWords": ["a"]}), json!({"stopWords": ["a"], "partNumberAttributes": ["sku"]})]
+    {
+        for number in ["12345-A", "A-12345", "123-A-456"] {
+            let other = number.replace('A', "B");
+            let documents = json!([
+                {"id": 1, "name": "Pump", "sku": number},
+                {"id": 2, "name": "Pump", "sku": other},
+                {"id": 3, "name": format!("Seal for {number} pumps")},
+                {"id": 4, "name": format!("Seal for {other} pumps")},
+                {"id": 5, "name": format!("Long seal for {other} pumps"), "note": format!("Fits {number} too")},
+            ]);
+            let engine = TestEngine::with_index(settings.clone(), documents);
+            assert_eq!(engine.search_ids(json!({"q": number})), [1, 3, 5], "{number}");
+            let body = json!({"q": number, "attributesToSearchOn": ["name", "sku"]});
+            assert_eq!(engine.search_ids(body), [1, 3], "{number}");
+        }
+    }
+}
+
+#[test]
+fn too_many_candidates_for_a_stop_word_degrade_only_a_part_number_query() {
+    let documents = (2001..=3000).map(|id| json!({"id": id, "name": "Seal for 12345-A pumps"}));
+    let engine = TestEngine::with_index(json!({"stopWords": ["a"]}), documents.collect());
+    let part = json!([{"id": 1, "sku": "12345-A"}]).to_string();
+    engine.write_documents(crate::client::INDEX_UID, lockstep_types::WriteMethod::Replace, part);
+    let count_hits = |body| {
+        let response = engine.run_search(body).unwrap();
+        (response["estimatedTotalHits"].as_u64().unwrap(), response["degraded"] == true)
+    };
+    assert_eq!(count_hits(json!({"q": "12345-A"})), (1, true));
+    assert_eq!(count_hits(json!({"q": "seal 12345-A", "matchingStrategy": "all"})), (1000, false));
+    engine.delete_documents(crate::client::INDEX_UID, "[2001]".to_owned());
+    assert_eq!(count_hits(json!({"q": "12345-A"})), (1000, false));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use lockstep_types::{WorkContext, WorkError};
 use super::expansion::expand_alternatives;
 use super::match_rule::MatchRule;
 use super::sources::{Source, SourceSet};
+use super::stop_words::MAX_STOP_WORD_CANDIDATE_COUNT;
 use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
 use crate::ranking::MatchingStrategy;
 use crate::ranking::scan::filter::DocumentFilter;
@@ -110,6 +111,49 @@ impl Counter<'_> {
             && self.has_document(sets, |source| source.coverage.is_truncated)?)
     }
 
+    /// Restricts the sources that need stop words to the documents that have them. If there are too
+    /// many candidates, removes these sources and returns `false`.
+    fn check_stop_words(
+        &mut self,
+        query: &Query,
+        sets: &mut [SourceSet<'_>],
+    ) -> Result<bool, WorkError> {
+        let is_candidate =
+            |source: &Source<'_>| source.is_matched && source.coverage.needs_stop_words;
+        let candidates = self.list_candidates(sets, MAX_STOP_WORD_CANDIDATE_COUNT, |set| {
+            Condition::from_union(set.collect_union(is_candidate))
+        })?;
+        let is_admitted = candidates.is_some();
+        let mut candidates = candidates.into_iter().flatten();
+        for set in sets {
+            let ordinals = candidates.next().unwrap_or_default();
+            set.require_stop_words(&query.stop_word_phrase, ordinals, self.scratch);
+        }
+        Ok(is_admitted)
+    }
+
+    /// Lists the matches of the condition that `select` returns for each segment, unless there are
+    /// over `max_count` in all.
+    fn list_candidates(
+        &mut self,
+        sets: &[SourceSet<'_>],
+        max_count: usize,
+        select: impl for<'s> Fn(&'s SourceSet<'_>) -> Condition<'s>,
+    ) -> Result<Option<Vec<Vec<u32>>>, WorkError> {
+        let (mut lists, mut remaining_count) = (vec![Vec::new(); sets.len()], max_count);
+        for ((set, &filter), ordinals) in sets.iter().zip(&self.filters).zip(&mut lists) {
+            let mut scan = MatchScan::new(select(set), filter, 0);
+            while scan.advance(remaining_count + 1 - ordinals.len(), ordinals, self.scratch) {
+                self.work.check_cancellation()?;
+                if ordinals.len() > remaining_count {
+                    return Ok(None);
+                }
+            }
+            remaining_count -= ordinals.len();
+        }
+        Ok(Some(lists))
+    }
+
     /// Whether few enough documents have `term` for it to be a misspelling. A large catalog repeats
     /// its misspellings, so the limit is half the square root of the document count.
     fn is_rare(&mut self, sets: &[SourceSet<'_>], term: usize) -> Result<bool, WorkError> {
@@ -169,6 +213,8 @@ impl<'a> MatchSet<'a> {
             expand_alternatives(whole, &mut this.sets);
             if counter.has_document(&this.sets, |_| true)? {
                 expand_alternatives(others, &mut this.sets);
+                query.is_degraded |= !query.stop_word_phrase.is_empty()
+                    && !counter.check_stop_words(&query, &mut this.sets)?;
                 this.finish_sources(1);
                 query.is_degraded |= counter.has_truncated_match(&query, &this.sets)?;
                 return Ok(Self {
@@ -181,6 +227,12 @@ impl<'a> MatchSet<'a> {
         }
         this.query = text.build_query().into();
         expand_alternatives(&this.query.alternatives, &mut this.sets);
+        if !this.query.stop_word_phrase.is_empty()
+            && counter.check_stop_words(&this.query, &mut this.sets)?
+        {
+            // The term now has every document with the stop word, so it counts like any other.
+            Rc::make_mut(&mut this.query).optional_terms = 0;
+        }
         this.sets.iter_mut().for_each(|set| set.require_neighbors(counter.scratch));
         this.sets.iter_mut().for_each(SourceSet::prefetch_sources);
         if counter.has_truncated_match(&this.query, &this.sets)? {
@@ -245,9 +297,10 @@ impl<'a> MatchSet<'a> {
     ) -> Result<(), WorkError> {
         let query = &self.query;
         let (term_count, all_terms) = (query.term_count, query.get_all_terms());
+        let counted_terms = all_terms & !query.optional_terms;
         let required_terms = match strategy {
             _ if term_count == 1 => all_terms,
-            MatchingStrategy::All => all_terms,
+            MatchingStrategy::All => counted_terms,
             MatchingStrategy::Any => {
                 let word_count = (all_terms & !query.number_terms & !query.unit_terms).count_ones();
                 query.phrase_terms
@@ -272,6 +325,14 @@ impl<'a> MatchSet<'a> {
         };
         if strategy == MatchingStrategy::Any && self.rule.max_missing_count > 0 {
             let loosest = self.rule.max_missing_count;
+            if counted_terms != all_terms {
+                self.rule.required_terms = counted_terms;
+                if self.tighten_rule(1..=1, counter)? {
+                    return Ok(());
+                }
+                self.rule.required_terms = required_terms;
+                self.known.fill(KnownMatches::default());
+            }
             if self.tighten_rule(0..=0, counter)? {
                 return Ok(());
             }
@@ -288,11 +349,12 @@ impl<'a> MatchSet<'a> {
 
     /// The terms with the fewest documents, among those that have any.
     fn find_rarest_terms(&self, counter: &mut Counter<'_>) -> Result<TermMask, WorkError> {
-        let mut terms = Vec::from_iter(0..self.query.term_count);
+        let counted_terms = self.query.get_all_terms() & !self.query.optional_terms;
+        let mut terms = Vec::from_iter(iterate_terms(counted_terms));
         terms.sort_by_cached_key(|term| {
             self.sets.iter().map(|set| set.collect_term(*term).document_count).sum::<u64>()
         });
-        let (mut rarest, mut min_count) = (self.query.get_all_terms(), usize::MAX);
+        let (mut rarest, mut min_count) = (counted_terms, usize::MAX);
         for term in terms {
             match counter.count_term(&self.sets, term, min_count.saturating_add(1))? {
                 0 => {}

@@ -9,3 +9,4 @@ pub(super) mod match_set;
 pub(super) mod nested_scalars;
 mod source_builder;
 pub(super) mod sources;
+mod stop_words;

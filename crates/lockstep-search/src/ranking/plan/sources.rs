@@ -105,12 +105,17 @@ impl<'a> SourceSet<'a> {
                 };
                 self.collect_union(has_term).retain_members(true, &mut ordinals, scratch);
             }
-            let (source, start) = (&mut self.sources[index], self.ordinals.len());
-            self.ordinals.extend(&ordinals);
-            source.postings = Postings::Decoded(start..self.ordinals.len());
-            source.document_count = ordinals.len() as u32;
+            self.replace_postings(index, &ordinals);
         }
         self.sources.retain(|source| source.coverage.neighbors == 0 || source.document_count > 0);
+    }
+
+    /// Makes the ascending `ordinals` the documents of source `index`.
+    pub(super) fn replace_postings(&mut self, index: usize, ordinals: &[u32]) {
+        let (source, start) = (&mut self.sources[index], self.ordinals.len());
+        self.ordinals.extend(ordinals);
+        source.postings = Postings::Decoded(start..self.ordinals.len());
+        source.document_count = ordinals.len() as u32;
     }
 
     /// Starts loading the lists that were added since the last call.
