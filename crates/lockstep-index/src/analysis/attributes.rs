@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use compact_str::CompactString;
 use foldhash::HashSet;
 
 use crate::{Settings, is_path_within, iterate_parent_paths};
@@ -184,6 +185,18 @@ pub(crate) fn get_field_name<'a>(settings: &Settings, path: &'a str) -> Cow<'a, 
     parent
         .filter(|parent| !is_named(parent))
         .map_or(path.into(), |it| [it, ANY_KEY_SUFFIX].concat().into())
+}
+
+/// Returns the term of `Namespace::PartialCodes` that analyzer 3 adds for a value at `path` under a key
+/// that looks like data. It has the last characters in reverse, so the term of a suffix of `path` is a
+/// prefix of it. Returns `None` for a last digit, which most such paths have.
+pub fn create_path_suffix_term(path: &str) -> Option<CompactString> {
+    const MAX_SUFFIX_CHARACTERS: usize = 8;
+    let characters = path.chars().rev().take_while(|it| !it.is_ascii_digit() && !it.is_control());
+    let mut suffix = characters.take(MAX_SUFFIX_CHARACTERS).peekable();
+    suffix.peek()?;
+    // No key of a part number has a `*`, and a prefix needs three bytes.
+    Some("**".chars().chain(suffix).collect())
 }
 
 /// What ranking needs to know about the attribute of a match.

@@ -18,7 +18,9 @@ mod terms;
 mod tests;
 mod tokenizer;
 
-pub use attributes::{ANY_KEY_SUFFIX, AttributeRole, is_category_attribute};
+pub use attributes::{
+    ANY_KEY_SUFFIX, AttributeRole, create_path_suffix_term, is_category_attribute,
+};
 pub(crate) use attributes::{
     find_fallback_title, get_field_name, get_title_priority, has_part_number_name,
 };

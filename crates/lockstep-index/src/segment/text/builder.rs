@@ -6,9 +6,9 @@ use foldhash::HashMap;
 use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
-    CodeRules, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer, ValueKind,
-    classify_title_length, count_title_words, find_fallback_title, get_field_name,
-    get_title_priority, has_part_number_name, visit_terms,
+    ANY_KEY_SUFFIX, CodeRules, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer,
+    ValueKind, classify_title_length, count_title_words, create_path_suffix_term,
+    find_fallback_title, get_field_name, get_title_priority, has_part_number_name, visit_terms,
 };
 use crate::{FlatField, FlatValue, IndexView, Settings};
 
@@ -156,7 +156,14 @@ impl<'a> TextBuilder<'a> {
                 }
                 false => 0,
             };
-            self.add_tokens(text, is_string, index, title_length);
+            let field = self.add_tokens(text, is_string, index, title_length);
+            if self.analyzer_version >= 3
+                && self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
+                && let Some(term) = create_path_suffix_term(value.path)
+            {
+                let occurrence = Occurrence { ordinal: self.document_count, field, position: 0 };
+                self.run.add_occurrence(Namespace::PartialCodes, term.as_bytes(), occurrence);
+            }
         }
         self.document_count += 1;
     }
@@ -218,9 +225,15 @@ impl<'a> TextBuilder<'a> {
         self.attributes.len() - 1
     }
 
-    /// Adds the terms of `text`, which `self.tokens` holds.
+    /// Adds the terms of `text`, which `self.tokens` holds. Returns the index of their field.
     #[inline]
-    fn add_tokens(&mut self, text: &str, is_string: bool, attribute: usize, title_length: u8) {
+    fn add_tokens(
+        &mut self,
+        text: &str,
+        is_string: bool,
+        attribute: usize,
+        title_length: u8,
+    ) -> u32 {
         let Self { run, fields, .. } = self;
         let attribute = &mut self.attributes[attribute];
         let numbers = &mut attribute.field_numbers;
@@ -253,5 +266,6 @@ impl<'a> TextBuilder<'a> {
             },
         );
         attribute.last_value = (document_number, last_position, is_single);
+        field
     }
 }

@@ -1,11 +1,12 @@
 //! Matches in the text under the keys that look like data, if a leading `*` selects some of them.
 //!
 //! The text section has one field, such as `stock.*`, for all such keys of an object. Its postings
-//! give the candidates, and the stored documents decide. An alternative with too many candidates is
-//! left out, and the answer is degraded.
+//! give the candidates, and the stored documents decide. With analyzer 3, a candidate must also have a
+//! path that ends like a pattern. An alternative with too many candidates is left out, and the answer is
+//! degraded.
 
 use croaring::Bitmap;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, Namespace};
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, Namespace, create_path_suffix_term};
 use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
 use lockstep_index::{FlatField, Flattener};
 
@@ -13,25 +14,36 @@ use super::expansion::expand_in_searched_fields;
 use super::nested_scalars::NestedScalarFilter;
 use super::source_builder::find_zone;
 use super::sources::{Postings, Source, SourceSet, Zone};
-use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern};
+use crate::query::{Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Scope};
+use crate::ranking::scan::union::{Scratch, Union};
 
 /// Adds the sources of `alternatives` in the fields of [`SourceSet::data_key_roles`].
 pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
-    let (mut sets, mut candidate_sets): (Vec<_>, Vec<_>) = (sets.iter_mut())
-        .filter_map(|set| {
-            let roles = set.data_key_roles.clone()?;
-            let candidates = SourceSet::new(set.view, roles, set.nested_scalars.clone());
-            Some((set, candidates))
-        })
-        .unzip();
+    let mut sets = Vec::from_iter(sets.iter_mut().filter(|set| set.data_key_roles.is_some()));
     let Some(filter) = sets.first().map(|set| set.nested_scalars.clone()) else { return };
+    let [mut candidate_sets, mut suffix_sets] = [(); 2].map(|()| {
+        Vec::from_iter(sets.iter().map(|set| {
+            SourceSet::new(set.view, set.data_key_roles.clone().unwrap_or_default(), filter.clone())
+        }))
+    });
+    let suffixes = list_suffix_alternatives(&filter);
+    expand_in_searched_fields(suffixes.as_deref().unwrap_or_default(), &mut suffix_sets, false);
+    let selections =
+        Vec::from_iter(suffix_sets.iter().map(|set| {
+            suffixes.is_some().then(|| set.collect_union(|source| source.zone.is_some()))
+        }));
     for alternative in alternatives {
         for set in &mut candidate_sets {
             set.sources.clear();
             set.ordinals.clear();
         }
         expand_in_searched_fields(std::slice::from_ref(alternative), &mut candidate_sets, false);
-        let candidates = Vec::from_iter(candidate_sets.iter().map(list_candidates));
+        let candidates = Vec::from_iter(
+            candidate_sets
+                .iter()
+                .zip(&selections)
+                .map(|(set, selection)| list_candidates(set, selection.as_ref())),
+        );
         if filter.admit_candidates(candidates.iter().map(|it| unite_zones(it).cardinality()).sum())
         {
             let mut matcher = ValueMatcher::new(&filter, alternative);
@@ -42,13 +54,38 @@ pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [Sour
     }
 }
 
-/// Returns the live documents of the sources of `set`, by zone.
-fn list_candidates(set: &SourceSet<'_>) -> Vec<(Zone, Bitmap)> {
+/// Returns alternatives that match every document with a path that a leading `*` selects. Returns
+/// `None` if the index has no terms for one of the patterns.
+fn list_suffix_alternatives(filter: &NestedScalarFilter<'_>) -> Option<Vec<Alternative>> {
+    let patterns = filter.patterns.filter(|_| filter.index.analyzer_version() >= 3)?;
+    let create_alternative = |suffix: &str| {
+        let text = create_path_suffix_term(suffix).filter(|_| !suffix.ends_with('*'))?;
+        Some(Alternative {
+            pattern: Pattern::Term { namespace: Namespace::PartialCodes, text, is_prefix: true },
+            kind: MatchKind::Verbatim,
+            scope: Scope::All,
+            coverage: Coverage::default(),
+        })
+    };
+    patterns
+        .iter()
+        .filter_map(|pattern| pattern.strip_prefix('*'))
+        .map(create_alternative)
+        .collect()
+}
+
+/// Returns the live documents of the sources of `set` that are in `selection`, if there is one, by zone.
+fn list_candidates(set: &SourceSet<'_>, selection: Option<&Union<'_>>) -> Vec<(Zone, Bitmap)> {
+    if selection.is_some_and(Union::is_empty) {
+        return Vec::new();
+    }
+    let mut scratch = Scratch::default();
     let (mut zones, mut ordinals) = (Vec::<(Zone, Bitmap)>::new(), Vec::new());
     for source in &set.sources {
         let Some(zone) = source.zone else { continue };
         ordinals.clear();
         set.get_run(source).append_ordinals(0..set.view.document_count(), &mut ordinals);
+        selection.inspect(|it| it.retain_members(true, &mut ordinals, &mut scratch));
         match zones.iter_mut().find(|(other, _)| *other == zone) {
             Some((_, documents)) => documents.add_many(&ordinals),
             None => zones.push((zone, Bitmap::of(&ordinals))),

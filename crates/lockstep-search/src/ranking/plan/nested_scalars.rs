@@ -40,7 +40,7 @@ pub(crate) fn may_select_nested(pattern: &str, parent: &str) -> bool {
 pub(crate) struct NestedScalarFilter<'a> {
     pub index: &'a IndexView,
     /// The request's `attributesToSearchOn`.
-    patterns: Option<&'a [String]>,
+    pub patterns: Option<&'a [String]>,
     find_role: RoleFinder<'a>,
     /// The results of `find_role`, by path.
     roles: RefCell<HashMap<String, AttributeRole>>,
