@@ -17,7 +17,8 @@ pub struct CodeRules {
     pub has_part_number_name: bool,
     /// A short end of a part number with zeros has the key of [`pad_partial_key`].
     pub pads_partial_keys: bool,
-    /// A value with at most one space may have `MAX_COMPACT_CODE_TOKEN_COUNT` tokens.
+    /// A value with at most one space may have `MAX_COMPACT_CODE_TOKEN_COUNT` tokens, and a value
+    /// may have decimals if [`has_dotted_groups`] holds.
     pub allows_long_codes: bool,
 }
 
@@ -108,6 +109,21 @@ pub fn is_code_token(token: Token<'_>) -> bool {
         || (token.text.len() <= MAX_CODE_WORD_BYTES && token.text.is_ascii())
 }
 
+/// Whether the decimal points of `tokens` separate groups, as in `15.8238-9936.6`. In a size, a range
+/// or a pair of coordinates, four decimals are not directly followed by a number of four digits.
+pub fn has_dotted_groups<'a>(tokens: impl Iterator<Item = Token<'a>> + Clone) -> bool {
+    const MIN_GROUP_DIGITS: usize = 4;
+    tokens.clone().zip(tokens.skip(1)).any(|(left, right)| {
+        right.gap == Gap::Punctuation
+            && right.text.bytes().take_while(u8::is_ascii_digit).count() >= MIN_GROUP_DIGITS
+            && left.text.split_once('.').is_some_and(|(integer, decimals)| {
+                !matches!(integer, "" | "0")
+                    && integer.len() < MIN_GROUP_DIGITS
+                    && decimals.len() >= MIN_GROUP_DIGITS
+            })
+    })
+}
+
 /// Whether a value outside `partNumberAttributes` gets a key.
 #[inline]
 fn is_code_value(tokens: &TokenList, rules: CodeRules) -> bool {
@@ -118,7 +134,9 @@ fn is_code_value(tokens: &TokenList, rules: CodeRules) -> bool {
             && tokens.iter().skip(1).filter(|token| token.gap >= Gap::Space).count() <= 1
     };
     (tokens.len() <= MAX_CODE_TOKEN_COUNT || rules.allows_long_codes && is_compact())
-        && tokens.iter().all(|token| is_code_token(token) && is_plain(token))
+        && tokens.iter().all(is_code_token)
+        && (tokens.iter().all(is_plain)
+            || rules.allows_long_codes && has_dotted_groups(tokens.iter()))
         && numbers.map(|token| token.text.len()).sum::<usize>() >= MIN_PARTIAL_KEY_BYTES
 }
 

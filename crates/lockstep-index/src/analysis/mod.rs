@@ -26,8 +26,8 @@ pub(crate) use attributes::{
 };
 pub use codes::{
     CODE_END, CodeRules, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, canonicalize_code,
-    is_code_token, is_code_truncated, is_named_code, pad_partial_key, visit_code_keys,
-    write_literal_head, write_spelling_hash,
+    has_dotted_groups, is_code_token, is_code_truncated, is_named_code, pad_partial_key,
+    visit_code_keys, write_literal_head, write_spelling_hash,
 };
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};

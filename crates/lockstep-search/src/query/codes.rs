@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, canonicalize_code,
-    is_code_token, is_code_truncated, is_named_code, pad_partial_key, write_literal_head,
-    write_spelling_hash,
+    has_dotted_groups, is_code_token, is_code_truncated, is_named_code, pad_partial_key,
+    write_literal_head, write_spelling_hash,
 };
 use smallvec::SmallVec;
 
@@ -170,7 +170,9 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
     let (coverage, class) = (Coverage::from_span(0, 0), (Mention, Scope::ExceptPartNumbers));
     query.add_verbatim_phrase(coverage, class, text.tokens.iter());
     if span.key.len() >= MIN_CODE_KEY_BYTES
-        && (has_part_numbers || text.tokens.iter().all(|token| is_plain(token.text)))
+        && (has_part_numbers
+            || text.tokens.iter().all(|token| is_plain(token.text))
+            || has_dotted_groups(text.tokens.iter()))
     {
         let class = (Mention, Scope::OtherAttributes);
         span.key.push(CODE_END);
@@ -256,7 +258,10 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
             };
             let neighbors = select_attached(before, first.wrapping_sub(1), MAX_LEADING_LETTERS)
                 | select_attached(after, end, MAX_TRAILING_LETTERS);
-            let is_plain = inner.iter().all(|term| is_plain(text.get_word(term.last_token)));
+            let is_plain = inner.iter().all(|term| is_plain(text.get_word(term.last_token)))
+                || has_dotted_groups(
+                    text.iterate_tokens(terms[first].first_token, terms[end - 1].last_token),
+                );
             for (token_range, omits_group) in list_token_ranges(text, first, end - 1) {
                 let mut span = Span::new(text, first, end - 1, token_range);
                 let is_long = span.key.len() >= MIN_CODE_KEY_BYTES;

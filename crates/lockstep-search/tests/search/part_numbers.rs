@@ -188,10 +188,34 @@ fn a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index() {
 }
 
 #[test]
-#[should_panic(expected = "the joined spelling is not found")]
 fn a_dotted_number_matches_any_spelling_in_any_attribute() {
     let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "model": "15.8238-9936.6"}]));
     assert_eq!(engine.search_ids(json!({"q": "15.8238-9936.6"})), [1]);
     let ids = engine.search_ids(json!({"q": "15823899366"}));
     assert_eq!(ids, [1], "the joined spelling is not found");
+}
+
+#[test]
+fn dotted_groups_match_other_separators_but_sizes_do_not() {
+    let numbers = ["15.8238-9936.6", "15823899366", "15 8238 9936 6", "15-8238-9936-6"];
+    let sizes = ["1.0625-1.3125", "19.99-1299.99", "0.0025-1000", "1200.1250-1300.5"];
+    let documents =
+        (901..).zip(numbers.iter().chain(&sizes)).map(|(id, it)| json!({"id": id, "model": it}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    for number in numbers {
+        let mut ids = engine.search_ids(json!({"q": number}));
+        ids.sort_unstable();
+        assert_eq!(ids, [901, 902, 903, 904], "{number}");
+    }
+    for size in sizes {
+        assert!(engine.search_ids(json!({"q": size.replace(['.', '-'], "")})).is_empty(), "{size}");
+    }
+}
+
+/// A known issue: see `journal/bug-dotted-number-outside-part-number-attributes.md`.
+#[test]
+#[should_panic(expected = "the joined spelling is not found")]
+fn a_number_with_the_form_of_a_size_matches_any_spelling_in_any_attribute() {
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "model": "AB-777.12"}]));
+    assert_eq!(engine.search_ids(json!({"q": "AB77712"})), [1], "the joined spelling is not found");
 }
