@@ -1,6 +1,6 @@
 //! Timestamps on 9999-12-31, which many systems use for "no end".
 
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use lockstep_bench::workload::Random;
 use lockstep_types::{ENGINE_VERSION, WriteMethod};
 use serde_json::{Value, json};
@@ -140,12 +140,89 @@ fn an_upgraded_index_sorts_and_counts_timestamps_like_a_new_one() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a spelling of the instant is lost")]
-fn a_date_filter_reads_each_spelling_of_one_instant() {
+fn assert_each_spelling_is_read(engine_version: u32) {
     let documents =
         json!([{"id": 1, "until": ["2026-12-31T23:00:00Z", "2027-01-01T00:00:00+01:00"]}]);
-    let engine = TestEngine::with_index(json!({"filterableAttributes": ["until"]}), documents);
+    let engine = TestEngine::with_engine_version(
+        engine_version,
+        json!({"filterableAttributes": ["until"]}),
+        documents,
+    );
     let ids = engine.search_ids(json!({"filter": "until >= '2027-01-01'"}));
     assert_eq!(ids, [1], "a spelling of the instant is lost");
+}
+
+#[test]
+fn a_date_filter_reads_each_spelling_of_one_instant() {
+    assert_each_spelling_is_read(ENGINE_VERSION);
+}
+
+/// A known issue: see `journal/bug-second-spelling-of-instant.md`.
+#[test]
+#[should_panic(expected = "a spelling of the instant is lost")]
+fn a_date_filter_reads_each_spelling_of_one_instant_in_an_index_of_analyzer_2() {
+    assert_each_spelling_is_read(2);
+}
+
+/// Analyzer 2 keeps one spelling, so it is the reference for facets, sorting and distinct.
+#[test]
+fn further_spellings_of_an_instant_change_only_filters() {
+    let paths = ["until", "offers"];
+    let settings = json!({"filterableAttributes": paths, "sortableAttributes": paths, "searchableAttributes": ["name"]});
+    let engines = [2, ENGINE_VERSION].map(|version| {
+        let mut engine = TestEngine::with_engine_version(version, settings.clone(), json!([]));
+        engine.engine_version = ENGINE_VERSION;
+        engine
+    });
+    let timestamps = TIMESTAMPS.map(|(text, _)| text.replacen("9999", "2027", 1));
+    let (random, mut rows) = (&mut Random::from_key(&[2]), vec![Vec::new(); 6000]);
+    for (round, stride) in [1, 900, 7, 2, 300].into_iter().enumerate() {
+        let update_document = |id: usize| {
+            let row =
+                Vec::from_iter((0..=id % 4).map(|_| &timestamps[random.sample_below(12) as usize]));
+            let offers = json!([{"shop": 1, "until": row}, {"shop": 2, "until": row[0]}]);
+            rows[id].clone_from(&row);
+            json!({"id": id, "name": "bolt", "until": row, "offers": offers})
+        };
+        let documents: Value = (0..6000).step_by(stride).map(update_document).collect();
+        for engine in &engines {
+            let method = [WriteMethod::Replace, WriteMethod::Update][round % 2];
+            engine.write_documents(INDEX_UID, method, documents.to_string());
+            if round == 3 {
+                engine.engine.run_pending_merges(|| {}).unwrap();
+            }
+        }
+        for (template, date) in iproduct!(
+            ["until OP", "offers.until OP", "offers.{shop = 1 AND until OP}"],
+            ["2027-12-01", "2027-12-31"]
+        ) {
+            for (operator, is_below) in [("<", true), (">=", false)] {
+                let filter = template.replace("OP", &format!("{operator} '{date}'"));
+                let ids = rows
+                    .iter()
+                    .positions(|row| row.iter().any(|it| (it.as_str() < date) == is_below));
+                let expected = Vec::from_iter(ids.map(|id| id as u64).take(1000));
+                let actual = engines[1].search_ids(json!({"filter": filter, "limit": 1000}));
+                assert_eq!(actual, expected, "{filter} in round {round}");
+            }
+        }
+        let filters = ["", "until > '2027-12-31T22:10:00Z'", "offers.{shop = 1 AND until EXISTS}"];
+        let parameters = [
+            ("sort", json!(["until:desc"])),
+            ("sort", json!(["offers.until:asc"])),
+            ("facets", json!(["until", "offers.until"])),
+        ];
+        for (query, filter, (name, value), distinct) in
+            iproduct!(["", "bolt"], filters, parameters, [None, Some("until")])
+        {
+            let body =
+                json!({"q": query, "filter": filter, name: value, "distinct": distinct, "page": 1});
+            let [expected, actual] = engines.each_ref().map(|engine| {
+                let mut response = engine.run_search(body.clone()).unwrap();
+                response["processingTimeMs"].take();
+                response
+            });
+            assert_eq!(actual, expected, "{body} in round {round}");
+        }
+    }
 }

@@ -61,7 +61,7 @@ impl<'a> FacetCounts<'a> {
                 };
                 let key = smallest.number.map_or(ValueKey::String(normalized), ValueKey::Number);
                 let value = ColumnValue { key, normalized, original };
-                if accept.is_none_or(|accept| accept(value)) {
+                if !value.is_further_spelling() && accept.is_none_or(|accept| accept(value)) {
                     return Some(ValueCount { value, count });
                 }
             }

@@ -30,6 +30,9 @@ const TIMESTAMP_LENGTH: usize = 30;
 /// The range of `jiff::Timestamp` ends in this month, before the common upper bound 9999-12-31.
 pub(crate) const LAST_MONTH_PREFIX: &str = "9999-12-";
 
+/// Precedes the original text of a further spelling, which therefore sorts after all ordinary ones.
+pub(super) const FURTHER_SPELLING_PREFIX: &str = "\u{10FFFF}";
+
 /// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Number {
@@ -141,9 +144,19 @@ impl<'a> ColumnValue<'a> {
         text.len() == TIMESTAMP_LENGTH && [text[10], text[19], text[29]] == *b"t.z"
     }
 
+    /// Whether this is a timestamp whose row also has a smaller spelling of the same instant. Filters
+    /// need it, because a plain date compares with the written text. Facets do not count it.
+    pub(super) fn is_further_spelling(self) -> bool {
+        self.original.starts_with(FURTHER_SPELLING_PREFIX)
+            && !self.normalized.starts_with(FURTHER_SPELLING_PREFIX)
+    }
+
     /// Like `normalized`, but a timestamp keeps its offset.
     pub fn get_written_text(self) -> Cow<'a, str> {
         match self.is_timestamp() {
+            true if self.is_further_spelling() => {
+                normalize_facet_text(&self.original[FURTHER_SPELLING_PREFIX.len()..]).into()
+            }
             true => normalize_facet_text(self.original).into(),
             false => self.normalized.into(),
         }

@@ -14,6 +14,7 @@ use super::entries::EntrySource;
 use super::scope::{Part, Scope};
 use crate::columns::layout::*;
 use crate::columns::rows::RowTableBuilder;
+use crate::columns::value::FURTHER_SPELLING_PREFIX;
 use crate::columns::{
     Column, ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
     normalize_timestamp,
@@ -35,6 +36,8 @@ pub(crate) struct ColumnsBuilder<'a> {
     context: BuildContext<'a>,
     table: TableBuilder,
     document_count: u32,
+    /// False for an index of analyzer 2, in which every replica must delete by the same values.
+    keeps_further_spellings: bool,
 }
 
 struct BuildContext<'a> {
@@ -78,6 +81,9 @@ struct ColumnBuilder {
     /// A cache of `number_codes` by [`compute_cache_index`], in which zero is no entry.
     cached_codes: Vec<u32>,
     string_codes: HashMap<CompactString, u32>,
+    /// The code and the prefixed text of each further spelling, by the code of its plain text. See
+    /// [`ColumnValue::is_further_spelling`].
+    further_spellings: HashMap<u32, (u32, String)>,
     /// Pairs of an ordinal and a code.
     entries: Vec<(u32, u32)>,
 }
@@ -100,12 +106,19 @@ impl<'a> ColumnsBuilder<'a> {
             has_exact_elements: true,
             dotted_references: HashMap::default(),
         };
-        Self { flattener: Flattener::new(), context, table: Default::default(), document_count: 0 }
+        Self {
+            flattener: Flattener::new(),
+            context,
+            table: Default::default(),
+            document_count: 0,
+            keeps_further_spellings: false,
+        }
     }
 
     pub fn from_schema(schema: &'a Schema) -> Self {
         let mut builder = Self::new(&schema.settings);
         builder.context.has_exact_elements = schema.version_2_column_settings.is_none();
+        builder.keeps_further_spellings = schema.analyzer_version >= 3;
         builder
     }
 
@@ -123,7 +136,10 @@ impl<'a> ColumnsBuilder<'a> {
     }
 
     /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
-    pub fn finish(self, has_row_table: bool, analyzer_version: u32) -> Vec<u8> {
+    pub fn finish(mut self, has_row_table: bool, analyzer_version: u32) -> Vec<u8> {
+        if self.keeps_further_spellings {
+            self.table.mark_further_spellings();
+        }
         let mut section = Vec::new();
         let mut output = Output::new(&mut section, None);
         let mut rows = RowTableBuilder::new(Some(self.context.settings).filter(|_| has_row_table));
@@ -171,7 +187,18 @@ pub(in crate::segment::columns) fn write_normalized_column(column: &Column) -> V
     builder.finish(false, 3)
 }
 
+/// Returns the instant of the normalized `text`, if `analyzer_version` reads it as a timestamp.
+fn normalize_instant(text: &str, analyzer_version: u32) -> Option<String> {
+    normalize_timestamp(text)
+        .or_else(|| normalize_last_month_timestamp(text).filter(|_| analyzer_version >= 3))
+}
+
 impl TableBuilder {
+    fn mark_further_spellings(&mut self) {
+        self.columns.iter_mut().for_each(ColumnBuilder::mark_further_spellings);
+        self.element_columns.values_mut().for_each(|it| it.table.mark_further_spellings());
+    }
+
     fn add_row(&mut self, context: &mut BuildContext, ordinal: u32, scopes: &[Scope<'_>]) {
         scopes.iter().for_each(|scope| self.add_scope(context, ordinal, scope.clone()));
         if !(context.has_exact_elements && scopes[0].has_dotted_key) {
@@ -348,16 +375,16 @@ impl TableBuilder {
             let column = std::mem::take(&mut self.columns[*index]);
             let normalize = |original: &CompactString| {
                 let text = normalize_facet_text(original);
-                normalize_timestamp(&text)
-                    .or_else(|| {
-                        normalize_last_month_timestamp(&text).filter(|_| analyzer_version >= 3)
-                    })
-                    .unwrap_or(text)
+                normalize_instant(&text, analyzer_version).unwrap_or(text)
             };
             let texts = Vec::from_iter(column.string_codes.keys().map(normalize));
             let strings = column.string_codes.iter().zip(&texts);
-            let strings =
-                strings.map(|((text, &code), key)| (code, ColumnValue::from_text(key, text)));
+            let strings = strings.flat_map(|((text, &code), key)| {
+                let further =
+                    column.further_spellings.get(&code).map(|(code, text)| (*code, text.as_str()));
+                let spellings = [(code, text.as_str())].into_iter().chain(further);
+                spellings.map(|(code, text)| (code, ColumnValue::from_text(key, text)))
+            });
             let source = column.create_source(strings, ordinal_map);
             let rows = rows.as_deref_mut().map(|rows| (rows, path.as_str()));
             if let Some(encoded) = encode_column(output, &source, document_count, rows) {
@@ -414,7 +441,40 @@ impl ElementColumnBuilder {
 
 impl ColumnBuilder {
     fn get_code_count(&self) -> u32 {
-        FIRST_VALUE_CODE + (self.number_codes.len() + self.string_codes.len()) as u32
+        FIRST_VALUE_CODE
+            + (self.number_codes.len() + self.string_codes.len() + self.further_spellings.len())
+                as u32
+    }
+
+    /// Where a row has several spellings of one instant, gives all but the smallest codes of their own.
+    fn mark_further_spellings(&mut self) {
+        if self.entries.windows(2).all(|pair| pair[0].0 != pair[1].0) {
+            return;
+        }
+        let timestamps =
+            HashMap::from_iter(self.string_codes.iter().filter_map(|(text, &code)| {
+                let normalized = normalize_facet_text(text);
+                Some((code, (normalize_instant(&normalized, 3)?, text.as_str())))
+            }));
+        if timestamps.is_empty() {
+            return;
+        }
+        let (first_code, mut spellings) = (self.get_code_count(), Vec::new());
+        for row in self.entries.chunk_by_mut(|left, right| left.0 == right.0) {
+            let codes = row.iter().map(|(_, code)| code).enumerate();
+            spellings.clear();
+            spellings
+                .extend(codes.filter_map(|(index, code)| Some((timestamps.get(code)?, index))));
+            spellings.sort_unstable();
+            for equals in spellings.chunk_by(|((left, _), _), ((right, _), _)| left == right) {
+                for &((_, text), index) in equals.iter().filter(|it| it.0 != equals[0].0) {
+                    let next_code = first_code + self.further_spellings.len() as u32;
+                    let create_entry = || (next_code, [FURTHER_SPELLING_PREFIX, text].concat());
+                    row[index].1 =
+                        self.further_spellings.entry(row[index].1).or_insert_with(create_entry).0;
+                }
+            }
+        }
     }
 
     #[inline]

@@ -36,7 +36,8 @@ pub(super) struct Dictionary<'a, Source> {
     numeric_count: u32,
     numeric_string_count: usize,
     text_bytes: u64,
-    /// A bit for each code whose value is another spelling of the previous one.
+    /// A bit for each code whose value is another spelling of the previous one, and need not stay
+    /// beside it in a row.
     respellings: Vec<u64>,
     /// The largest number of values with one sort key.
     pub max_tie_count: u32,
@@ -59,7 +60,8 @@ impl<'a, Source: ValueSource> Dictionary<'a, Source> {
             if previous != Some(value) {
                 let tied = previous.replace(value).filter(|previous| previous.key == value.key);
                 let code = (FIRST_VALUE_CODE + value_count) as usize;
-                let is_respelling = tied.is_some_and(|tied| tied.normalized == value.normalized);
+                let is_respelling = tied.is_some_and(|tied| tied.normalized == value.normalized)
+                    && !value.is_further_spelling();
                 respellings[code / 64] |= u64::from(is_respelling) << (code % 64);
                 tie_count = if tied.is_some() { tie_count + 1 } else { 1 };
                 max_tie_count = max_tie_count.max(tie_count);
