@@ -14,8 +14,15 @@ Other attributes take 16 if the value has at most one space, which leaves titles
 
 **Cost.** One more term for each such value.
 
-**Open.** An index of analyzer 2 lacks these keys, like [others](bug-named-part-numbers.md) of analyzer 3,
-unless `partNumberAttributes` names the attribute. No fix was tried. Deriving the keys at query time would
-make most searches with a number wait for a scan of each new segment, and
-[a reindex](bug-excluded-sibling-numbers.md) needs a task that no client has sent.
-`a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index` is expected to fail.
+**In an upgraded index.** Analyzer 2 lacks these keys, like [others](bug-named-part-numbers.md) of analyzer 3,
+unless `partNumberAttributes` names the attribute. Deriving all keys at query time would make most searches
+with a number wait for a scan of each new segment, and [a reindex](bug-excluded-sibling-numbers.md) needs a
+task that no client has sent. But every spelling has the same changes from letters to digits, and the index has
+those pairs of tokens. A query that is one code with three such changes intersects them, and derives the keys
+of up to 500 candidates from the stored documents. See
+`a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index`.
+
+**Open.** That does not find a number with fewer changes, such as `13.0460-7184.2`, one beside a longer word in
+the query, or one with over 500 candidates. Looking up every split of a run of digits was rejected on paper:
+11 digits take about 300 lookups per segment. `a_dotted_number_matches_any_spelling_in_an_upgraded_index` is
+expected to fail.

@@ -268,6 +268,12 @@ impl<'a> QueryText<'a> {
         codes::build_part_number_query(self)
     }
 
+    /// If the text is one long code and there are no `partNumberAttributes`, returns a query whose terms
+    /// its other spellings have too: one for each change from letters to digits.
+    pub fn build_code_boundary_query(&self) -> Option<Query> {
+        codes::build_code_boundary_query(self)
+    }
+
     fn allows_prefix(&self) -> bool {
         self.options.settings.prefix_search != PrefixSearch::Disabled
     }

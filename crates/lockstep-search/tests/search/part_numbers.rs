@@ -182,7 +182,41 @@ fn a_number_of_over_8_tokens_matches_any_spelling_under_default_settings() {
 
 /// A known issue: see `journal/bug-long-part-numbers.md`.
 #[test]
-#[should_panic(expected = "6ES7214-1AG40-0XB0 is not found in sku")]
+#[should_panic(expected = "the joined spelling is not found")]
+fn a_dotted_number_matches_any_spelling_in_an_upgraded_index() {
+    let engine =
+        TestEngine::with_engine_version(2, json!({}), json!([{"id": 1, "sku": "13.0460-7184.2"}]));
+    assert_eq!(
+        engine.search_ids(json!({"q": "13046071842"})),
+        [1],
+        "the joined spelling is not found"
+    );
+}
+
+#[test]
+fn a_long_number_of_an_upgraded_index_matches_only_in_searched_attributes() {
+    let [number, similar] = ["6ES7 214-1AG40-0XB0", "6ES7 215-1AG40-0XB0"];
+    let documents = json!([
+        {"id": 901, "sku": similar, "oem": number},
+        {"id": 902, "sku": number, "oem": similar},
+        {"id": 903, "sku": number},
+    ]);
+    let engine = TestEngine::with_engine_version(2, json!({}), documents);
+    engine.delete_documents(crate::client::INDEX_UID, "[903]".to_owned());
+    for query in ["6ES72141AG400XB0", "6 ES 72141 AG 400 XB 0"] {
+        assert_eq!(engine.search_ids(json!({"q": query})), [901, 902]);
+        assert_eq!(engine.search_ids(json!({"q": query, "attributesToSearchOn": ["oem"]})), [901]);
+        let body = json!({"q": query}).to_string();
+        let mut request = lockstep_search::SearchRequest::from_json(body.as_bytes()).unwrap();
+        let mut restrictions = lockstep_search::Restrictions::default();
+        restrictions.exclude_attributes(["oem".to_owned()].into());
+        request.apply_restrictions(restrictions).unwrap();
+        let response = engine.run_parsed_search(&request).unwrap();
+        assert_eq!(crate::client::get_ids(&response["hits"]), [902]);
+    }
+}
+
+#[test]
 fn a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index() {
     assert_long_numbers_match(2);
 }

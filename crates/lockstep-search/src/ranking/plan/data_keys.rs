@@ -13,7 +13,7 @@ use lockstep_index::{FlatField, Flattener};
 use super::expansion::expand_in_searched_fields;
 use super::nested_scalars::NestedScalarFilter;
 use super::source_builder::find_zone;
-use super::sources::{Postings, Source, SourceSet, Zone};
+use super::sources::{SourceSet, Zone};
 use crate::query::{Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Scope};
 use crate::ranking::scan::union::{Scratch, Union};
 
@@ -137,18 +137,8 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
                 matches.extend((has_zone && documents.contains(ordinal)).then_some(ordinal));
             }
         }
-        let Alternative { coverage, kind, .. } = *self.alternative;
         for (&(zone, _), ordinals) in candidates.iter().zip(matches).filter(|it| !it.1.is_empty()) {
-            let start = set.ordinals.len();
-            set.ordinals.extend(&ordinals);
-            set.sources.push(Source {
-                postings: Postings::Decoded(start..set.ordinals.len()),
-                document_count: ordinals.len() as u32,
-                coverage,
-                kind,
-                zone: Some(zone),
-                is_matched: true,
-            });
+            set.add_documents(self.alternative, zone, &ordinals);
         }
     }
 

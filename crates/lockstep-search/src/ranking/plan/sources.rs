@@ -11,8 +11,9 @@ use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::ANY_TITLE;
 
+use super::long_codes::DerivedKey;
 use super::nested_scalars::NestedScalarFilter;
-use crate::query::{Coverage, MatchKind, iterate_terms};
+use crate::query::{Alternative, Coverage, MatchKind, iterate_terms};
 use crate::ranking::scan::union::{Run, Scratch, Union};
 
 /// If a term has at least this many sources of at most this many documents, they become one array.
@@ -20,7 +21,7 @@ const MIN_MERGED_SOURCE_COUNT: usize = 3;
 const MAX_MERGED_SOURCE_LENGTH: u32 = 256;
 
 /// The part of an attribute's role that decides the cost of a match.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Zone {
     pub rank: u8,
     pub title_length: u8,
@@ -59,6 +60,8 @@ pub(crate) struct SourceSet<'a> {
     pub nested_scalars: Rc<NestedScalarFilter<'a>>,
     /// Like `roles`, for the fields in which a leading `*` may select keys that look like data.
     pub data_key_roles: Option<Arc<[AttributeRole]>>,
+    /// The keys of long codes that an index of analyzer 2 lacks, by ascending ordinal.
+    pub derived_keys: Vec<DerivedKey>,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -78,6 +81,7 @@ impl<'a> SourceSet<'a> {
             roles,
             nested_scalars,
             data_key_roles: None,
+            derived_keys: Vec::new(),
             sources: Vec::new(),
             ordinals: Vec::new(),
             scalars: Vec::new(),
@@ -108,6 +112,25 @@ impl<'a> SourceSet<'a> {
             self.replace_postings(index, &ordinals);
         }
         self.sources.retain(|source| source.coverage.neighbors == 0 || source.document_count > 0);
+    }
+
+    /// Adds a source of `alternative` with the ascending `ordinals`.
+    pub(super) fn add_documents(
+        &mut self,
+        alternative: &Alternative,
+        zone: Zone,
+        ordinals: &[u32],
+    ) {
+        let start = self.ordinals.len();
+        self.ordinals.extend(ordinals);
+        self.sources.push(Source {
+            postings: Postings::Decoded(start..self.ordinals.len()),
+            document_count: ordinals.len() as u32,
+            coverage: alternative.coverage,
+            kind: alternative.kind,
+            zone: Some(zone),
+            is_matched: true,
+        });
     }
 
     /// Makes the ascending `ordinals` the documents of source `index`.
