@@ -17,6 +17,13 @@ for ids are unchanged.
 **Negative numbers.** Another model tester found `-1400` beside `14.00`. They are now padded too, and the first test
 has them. They first got the zeros of the positive section of the format, which a third tester noticed.
 A fourth found that a space in the negative section then disabled the padding.
+With that fix reverted, its case fails: `0.00_ ;[Red]\-0.00\ ` gives `-13` instead of `-13.00`.
 
-**Open.** A digit mask without decimals is not applied to a negative number. No fix has been tried, and
-`a_negative_number_keeps_the_zeros_of_a_digit_mask` is expected to fail.
+**Masks without decimals.** Under `00000`, -13 was `-13` beside `00013`, because a mask accepted only digits. A negative
+integer now gets its zeros as a padded decimal does, and stays a number cell. The tests
+`a_negative_number_keeps_the_zeros_of_a_digit_mask` and `a_digit_mask_changes_no_type_or_sign_of_a_negative_number`
+failed without the fix.
+
+**Rejected.** Applying every mask to negative numbers: `00;[Red]00` shows the sign only as a color, and `-SKU-13` is no
+code. Padding a negative id: it would be `-13` among other negative ids, whose column has numbers, and `-00013` beside a
+positive one, so two feeds would store one part twice (`a_digit_mask_changes_no_negative_id`).

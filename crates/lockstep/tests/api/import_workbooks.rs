@@ -477,11 +477,39 @@ async fn a_duration_has_hours_minutes_and_seconds() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a negative number lost its mask")]
 async fn a_negative_number_keeps_the_zeros_of_a_digit_mask() {
     let shop = Shop::start().await.unwrap();
     let workbook = build_formatted_workbook(1, "00000", [13.0, -13.0]).unwrap();
     shop.import("a.xlsx", workbook, "--index new --map price=price:string").await.unwrap();
     let values = shop.list_values("new", "price").await.unwrap();
     assert_eq!(values, json!(["00013", "-00013"]), "a negative number lost its mask");
+}
+
+#[tokio::test]
+async fn a_digit_mask_changes_no_type_or_sign_of_a_negative_number() -> Result<()> {
+    let shop = Shop::start().await?;
+    for (format_code, first_price, suffix, expected) in [
+        ("000", -1.0, "", json!([-1, -5])),
+        ("000", 1.0, ":number", json!([1, -5])),
+        ("000", 1.0, "", json!(["001", "-005"])),
+        ("000;[Red]0000", 1.0, ":string", json!(["001", "-0005"])),
+        ("000;(0)", 1.0, ":string", json!(["001", "-5"])),
+        ("00%", 1.0, ":string", json!(["1", "-5"])),
+    ] {
+        let workbook = build_formatted_workbook(1, format_code, [first_price, -5.0])?;
+        let flags = format!("--index new --replace --map price=price{suffix}");
+        shop.import("a.xlsx", workbook, &flags).await?;
+        assert_eq!(shop.list_values("new", "price").await?, expected, "{format_code}{suffix}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_digit_mask_changes_no_negative_id() -> Result<()> {
+    let (shop, format) = (Shop::start().await?, Format::new().set_num_format("000"));
+    let workbook =
+        build_workbook(|sheet| Ok(sheet.write_column_with_format(1, 0, [1.0, -5.0], &format)?))?;
+    shop.import("a.xlsx", workbook, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["001", "-5"]));
+    Ok(())
 }

@@ -173,11 +173,8 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
     Some((text, if may_be_amount { FormatKind::Ambiguous } else { kind }))
 }
 
-/// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
-/// integer gets decimals only if the format also has leading zeros.
-pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
-    let value: f64 = number.parse().ok()?;
-    let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
+/// Returns the section that formats `value`, without the sign of a section for negative numbers.
+fn find_number_section(value: f64, format_code: &str) -> Option<Section> {
     let mut sections = parse_sections(format_code);
     sections.retain(|section| !section.formats_text);
     // Without conditions, a second section formats the negative numbers and has their sign.
@@ -185,14 +182,30 @@ pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
         sections.remove(0);
         sections[0].tokens.retain(|token| !matches!(token, Token::Literal('-' | '(' | ')' | ' ')));
     }
-    let section = sections.into_iter().find(|it| it.accepts_number(value))?;
-    let count_zeros = |tokens: &[Token]| {
-        tokens.iter().try_fold(0, |count, token| match token {
-            Token::RequiredDigit => Some(count + 1),
-            Token::OptionalDigit => Some(count),
-            _ => None,
-        })
-    };
+    sections.into_iter().find(|it| it.accepts_number(value))
+}
+
+/// Returns the number of required digits, or `None` unless all `tokens` are digits.
+fn count_zeros(tokens: &[Token]) -> Option<usize> {
+    tokens.iter().try_fold(0, |count, token| match token {
+        Token::RequiredDigit => Some(count + 1),
+        Token::OptionalDigit => Some(count),
+        _ => None,
+    })
+}
+
+/// Returns `number` with leading zeros, if it is a negative integer and a mask such as `00000` adds any.
+pub(super) fn pad_negative_integer(number: &str, format_code: &str) -> Option<String> {
+    let digits = number.strip_prefix('-').filter(|digits| !digits.contains('.'))?;
+    let width = count_zeros(&find_number_section(number.parse().ok()?, format_code)?.tokens)?;
+    (digits.len() < width).then(|| format!("-{digits:0>width$}"))
+}
+
+/// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
+/// integer gets decimals only if the format also has leading zeros.
+pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
+    let section = find_number_section(number.parse().ok()?, format_code)?;
+    let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
     let point = section.tokens.iter().position(|token| *token == Token::DecimalPoint)?;
     let integer_width = count_zeros(&section.tokens[..point])?;
     let fraction_width = count_zeros(&section.tokens[point + 1..])?;

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Dimensions, Reader, SheetType, Xlsx};
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
-use super::digit_mask::{FormatKind, apply_digit_mask, apply_text_format, pad_decimal};
+use super::digit_mask::{
+    FormatKind, apply_digit_mask, apply_text_format, pad_decimal, pad_negative_integer,
+};
 
 /// From this magnitude on, a floating-point number stands for several integers.
 const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
@@ -143,6 +145,7 @@ fn read_values(
                 masked_cells.push((row, column_format, text.clone(), FormatKind::Amount));
                 cells.padded_decimals.extend((text != digits).then_some(((row, column), text)));
             } else if let Some(text) = pad_decimal(&format!("{digits}."), format_code)
+                .or_else(|| pad_negative_integer(&digits, format_code))
                 && !text.ends_with('.')
             {
                 padded_integers.push((
