@@ -175,11 +175,20 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
+        let path = response.url().path().to_owned();
         let body = response.text().await?;
         let message = serde_json::from_str::<Value>(&body)
             .ok()
             .and_then(|error| error["message"].as_str().map(Into::into));
-        Err(ResponseError { status, message: message.unwrap_or(body) }.into())
+        let message = message.unwrap_or_else(|| match status {
+            _ if !body.is_empty() => body,
+            StatusCode::NOT_FOUND => format!(
+                "the server has no route {path}; check --url, and that no node runs an older release \
+                 than this command"
+            ),
+            _ => format!("the request to {path} failed"),
+        });
+        Err(ResponseError { status, message }.into())
     }
 
     /// Calls the first node that accepts a connection, and a fresh one if that node answers 503 and

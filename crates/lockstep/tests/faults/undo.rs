@@ -445,3 +445,26 @@ async fn a_retry_reaches_a_slow_node_if_the_other_is_dead() -> Result<()> {
         _ = cluster.run_command(&arguments) => anyhow::bail!("the slow node got no request"),
     }
 }
+
+/// Release 0.2.0 answers the routes of `restore-index` that it lacks with an empty 404.
+#[tokio::test]
+async fn an_error_response_without_a_body_names_its_route() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((connection, _)) = listener.accept().await {
+            let mut connection = BufReader::new(connection);
+            connection.read_line(&mut String::new()).await.ok();
+            let response =
+                b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+            connection.write_all(response).await.ok();
+            // Closing a socket with unread bytes would reset the connection.
+            tokio::io::copy(&mut connection, &mut tokio::io::sink()).await.ok();
+        }
+    });
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+    command.args(["restore-index", "backup", "--index=catalog", "--url", &url]);
+    let message = String::from_utf8(command.output().await?.stderr)?;
+    assert!(message.contains("has no route /cluster/archive"), "{message}");
+    Ok(())
+}
