@@ -74,6 +74,16 @@ impl ClusterConfig {
         self.peers.keys().next().expect("`peers` contains `name`")
     }
 
+    pub(crate) fn check_cluster_version(&self, version: u32) -> Result<(), String> {
+        if version > self.max_cluster_version {
+            return Err(format!(
+                "the cluster has version {version}, and this node supports versions up to {}",
+                self.max_cluster_version
+            ));
+        }
+        Ok(())
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         let RaftConfig { heartbeat_interval, leader_lease, election_timeout, .. } = self.raft;
         if !self.peers.contains_key(&self.name) {

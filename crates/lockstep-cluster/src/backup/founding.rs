@@ -243,6 +243,7 @@ impl StoppedNode {
     /// Also validates the configuration, before anything is changed.
     fn select_next_task_uid(&self, state: &TaskState) -> Result<TaskUid, BackupError> {
         self.config.validate().map_err(StartError::Config)?;
+        self.config.check_cluster_version(state.cluster_version()).map_err(StartError::Config)?;
         let unused_uid = state.next_task_uid();
         let age_micros =
             self.runtime.clock.get_wall_time_micros().saturating_sub(state.last_timestamp());

@@ -94,13 +94,7 @@ impl Stores {
         let state_file = DurableFile::new(config, runtime, STATE_FILE);
         let (mut state, has_corrupt_state) =
             state_file.load_readable_content(AppliedState::from_records).await?;
-        if state.tasks.cluster_version() > config.max_cluster_version {
-            return Err(StartError::Config(format!(
-                "the cluster has version {}, and this node supports versions up to {}",
-                state.tasks.cluster_version(),
-                config.max_cluster_version
-            )));
-        }
+        config.check_cluster_version(state.tasks.cluster_version()).map_err(StartError::Config)?;
         let (applied, cluster_id) = (state.header.meta.last_log_id, state.header.cluster_id);
 
         let decode_log = move |records: &Records| match Log::from_records(records)? {
