@@ -28,9 +28,20 @@ after a transient error it passes its verification, while a merge has already co
 one and three processes, random index files were truncated for 250 ms under searches and writes. They had 140 reloads,
 172,000 right answers, no wrong one and no exit.
 
-**Cost.** Two memory fences for each read. Maps of payloads, scratch files and backups have no such check, so an
-unreadable page of theirs still ends the process.
+**Cost.** Two memory fences for each read.
 
 A preparation that meets the error also starts the reload, because feeds were otherwise refused until the next read or
 scrub (`page_error_in_a_preparation_reloads_the_index`). A call that outlasts its session starts none, because its error
-is about a state that is already replaced. That check comes from reading the code and has no test.
+is about a state that is already replaced.
+In `page_errors_of_an_ended_session_cause_no_further_reload`, 16 slow preparations cause one reload, and 16 without that check.
+
+**Open.** An unreadable page in the map of a scratch file, a backup file or a payload above 8 MiB still ends the process
+(`process_survives_an_unreadable_page_outside_the_index_files` is expected to fail). The last two are hashed with system
+calls before they are mapped, so the page must leave the cache and become unreadable after that.
+
+The node recovers. In two runs on three processes, a follower's payload of 300,000 documents was truncated while it was
+mapped. The follower ended with SIGBUS, the write was acknowledged, and about 1 s after its restart the follower counted all
+documents in a local read. A scratch file has no name, so no restart meets it again; that was not run.
+
+The handler above does not fit these maps. Zeros in place of a verified payload would become a task's outcome, a peer's
+copy or a restored index, unless each of their readers also checked a flag. The exit is the safer result.

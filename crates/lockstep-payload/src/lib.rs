@@ -31,6 +31,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+pub use local::compute_file_hash;
 pub use local::journal::decode_journal;
 use lockstep_runtime::{Endpoint, Runtime, is_transient_error};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};

@@ -237,3 +237,34 @@ fn rewrite_keeps_the_content_and_allocates_no_hole() {
     assert!(std::fs::read(&path).unwrap() == content);
     assert!(get_allocated_bytes() < allocated_bytes + (1 << 20));
 }
+
+/// A known issue: see `journal/bug-read-error-on-mapped-page.md`. Each read runs in a child process.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "each read ended its process with SIGBUS")]
+fn process_survives_an_unreadable_page_outside_the_index_files() {
+    use std::os::unix::process::ExitStatusExt;
+
+    use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+
+    const MAP_KIND_VARIABLE: &str = "TEST_MAP_KIND";
+    if let Ok(map_kind) = std::env::var(MAP_KIND_VARIABLE) {
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).unwrap();
+        let file = SystemDisk.open_file("mapped".as_ref(), OpenMode::CreateNew).unwrap();
+        let (scratch, content) = (file.map_as_scratch(1).unwrap(), file.map_bytes().unwrap());
+        // A page beyond the end of its file faults as an unreadable one does.
+        std::fs::write("mapped", []).unwrap();
+        let bytes = if map_kind == "scratch" { &scratch[..] } else { (*content).as_ref() };
+        std::hint::black_box(bytes[0]);
+        return;
+    }
+    let signals = ["content", "scratch"].map(|map_kind| {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.arg("process_survives_an_unreadable_page_outside_the_index_files");
+        command.env(MAP_KIND_VARIABLE, map_kind).current_dir(&directory);
+        command.output().unwrap().status.signal()
+    });
+    assert_ne!(signals, [Some(libc::SIGBUS); 2], "each read ended its process with SIGBUS");
+    assert_eq!(signals, [None; 2]);
+}

@@ -6,13 +6,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lockstep_payload::compute_file_hash;
 use lockstep_runtime::{Disk, DiskFile, OpenMode};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::BackupError;
-use super::format::{compute_hash, decode_record, encode_record};
+use super::format::{decode_record, encode_record};
 
 pub(super) const FILES_NAME: &str = "files";
 
@@ -96,10 +97,9 @@ impl BackupDirectory {
     /// Returns the content of `file` after verifying its hash.
     pub fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
         let path = self.get_file_path(file);
-        let bytes =
-            access_path(&path, |path| self.disk.open_file(path, OpenMode::Read)?.map_bytes())?;
-        match compute_hash((*bytes).as_ref()) == file.hash {
-            true => Ok(bytes),
+        let input = access_path(&path, |path| self.disk.open_file(path, OpenMode::Read))?;
+        match access_path(&path, |_| compute_file_hash(&*input))? == file.hash {
+            true => access_path(&path, |_| input.map_bytes()),
             false => Err(BackupError::Corrupt(path.display().to_string())),
         }
     }

@@ -324,18 +324,19 @@ pub(crate) fn read_file_range(file: &dyn DiskFile, offset: u64, length: u32) -> 
 }
 
 /// Reads with system calls, which return an I/O error where a map would raise `SIGBUS`.
-pub(crate) fn verify_file(file: &dyn DiskFile, payload: PayloadRef) -> io::Result<bool> {
-    if file.get_size()? != payload.size_bytes {
-        return Ok(false);
-    }
-    let mut hasher = blake3::Hasher::new();
-    let mut buffer = vec![0; payload.size_bytes.min(READ_BUFFER_BYTES) as usize];
-    for offset in (0..payload.size_bytes).step_by(READ_BUFFER_BYTES as usize) {
-        let bytes = &mut buffer[..(payload.size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
+pub fn compute_file_hash(file: &dyn DiskFile) -> io::Result<Digest> {
+    let (size_bytes, mut hasher) = (file.get_size()?, blake3::Hasher::new());
+    let mut buffer = vec![0; size_bytes.min(READ_BUFFER_BYTES) as usize];
+    for offset in (0..size_bytes).step_by(READ_BUFFER_BYTES as usize) {
+        let bytes = &mut buffer[..(size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
         file.read_exact_at(offset, bytes)?;
         hasher.update(bytes);
     }
-    Ok(Digest(hasher.finalize().into()) == payload.hash)
+    Ok(Digest(hasher.finalize().into()))
+}
+
+pub(crate) fn verify_file(file: &dyn DiskFile, payload: PayloadRef) -> io::Result<bool> {
+    Ok(file.get_size()? == payload.size_bytes && compute_file_hash(file)? == payload.hash)
 }
 
 fn read_and_verify(

@@ -1,11 +1,15 @@
 //! Unreadable pages in payloads and stores, and repairs from peers that are damaged too.
 
-use lockstep_runtime::{Disk, PAGE_BYTES};
-use lockstep_types::{NodeId, PayloadRef};
+use lockstep_cluster::backup::{BackupDirectory, BackupError};
+use lockstep_runtime::{Disk, Lane, PAGE_BYTES, Request};
+use lockstep_types::{IndexFile, IndexOperation, NodeId, PayloadRef};
+use serde::{Deserialize, Serialize};
 
 use super::client_operations::create_request;
 use super::*;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH};
+use crate::engine::{PreparationFault, compute_hash};
+use crate::workload::{VALID_INDEX, create_document_write};
 
 const STORE_PATHS: [&str; 2] = ["/data/raft/log.redb", "/data/tasks/state.redb"];
 const ALL_HOSTS: [usize; 3] = [0, 1, 2];
@@ -250,5 +254,70 @@ fn replicas_with_two_damaged_files_each_repair_each_other() {
         assert_eq!(simulation.count_failed_members(leader), 3);
         simulation
             .wait_until(|simulation| ALL_HOSTS.iter().all(|index| simulation.is_fresh(*index)));
+    });
+}
+
+#[test]
+fn backup_file_with_a_bad_sector_gives_an_error_and_can_be_replaced() {
+    run_cluster(1, |simulation, host, _| {
+        let disk = std::sync::Arc::new(simulation.hosts[host].disk.clone());
+        let (directory, content) = (BackupDirectory::new(disk, "/data/backup".into()), b"content");
+        let file = IndexFile { hash: compute_hash(content), size_bytes: content.len() as u64 };
+        let write_file = || {
+            let mut writer = directory.create_file(file, "partial").unwrap();
+            writer.append_chunk(content).unwrap();
+            writer.finish_file().unwrap();
+        };
+        write_file();
+        simulation.set_bad_page(host, &format!("/data/backup/files/{}", file.hash), Some(0));
+        assert!(matches!(directory.read_file(file), Err(BackupError::Io { .. })));
+        write_file();
+        assert_eq!((*directory.read_file(file).unwrap()).as_ref(), content);
+    });
+}
+
+/// The leader's request that a replica prepare a task.
+#[derive(Serialize, Deserialize)]
+struct Preparation {
+    operation: IndexOperation,
+    payload: PayloadRef,
+    preceding_task_uid: Option<u64>,
+    cost: TaskCost,
+}
+
+#[derive(Serialize, Deserialize)]
+enum TaskCost {
+    Small,
+}
+
+impl Request for Preparation {
+    type Response = ();
+    const SERVICE: &'static str = "replica.prepare";
+    const LANE: Lane = Lane::Control;
+}
+
+/// All preparations begin in one session. The first failure ends it, and the others come later.
+#[test]
+fn page_errors_of_an_ended_session_cause_no_further_reload() {
+    run_cluster(3, |simulation, leader, followers| {
+        let payload = simulation.retain_payload(leader, followers[0], SMALL_BODY_BYTES);
+        let process = simulation.get_process(leader);
+        let (engine, executor) = (process.engine.clone(), process.executor.clone());
+        let load_count = engine.get_load_count();
+        let normal_job_millis = std::mem::replace(&mut *executor.max_job_millis.lock(), 2000);
+        for _ in 0..16 {
+            let address = simulation.hosts[leader].config.get_own_address().to_owned();
+            let (operation, cost) = (create_document_write(VALID_INDEX), TaskCost::Small);
+            let lockstep_tasks::TaskOperation::Index(operation) = operation else { unreachable!() };
+            let request = Preparation { operation, payload, preceding_task_uid: None, cost };
+            simulation.hosts[followers[1]].spawn_operation(move |node| async move {
+                node.endpoint().call(&address, &request, Duration::from_secs(10)).await
+            });
+        }
+        simulation.run_for_millis(50);
+        *executor.max_job_millis.lock() = normal_job_millis;
+        engine.set_preparation_fault(Some(PreparationFault::UnreadablePage));
+        simulation.run_for_millis(15_000);
+        assert_eq!(engine.get_load_count(), load_count + 1);
     });
 }
