@@ -21,6 +21,11 @@ stray quote, ids of two forms, and a digit at the start of each enclosed name.
 **Open.** `A1,"Wheel bolt⏎Golf,Polo 2020"` has the form of two rows and is refused, as in 0.2.0
 (`a_comma_inside_a_word_of_a_multi_line_cell_is_no_delimiter` is expected to fail).
 
+**No rule decides it.** Python's `csv` module writes these bytes for one row. A writer that only joins its cells
+writes them for the part `A1`, named `"Wheel bolt`, and the part `Golf`, named `Polo 2020"`; the two outputs were
+compared. `A1,"Wheel bolt⏎Rim,Alloy 17"` has the same form, and there the second reading is the likely one. Loading it
+would lose a part without a message, while the refusal names its line.
+
 **Regression.** An independent model tester of this fix found that `1200,14.50` counted as a decimal comma, which
 joined two rows. A comma before a number with a decimal point no longer counts. Test:
 `a_delimiter_between_digits_does_not_hide_joined_rows`.

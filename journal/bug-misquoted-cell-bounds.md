@@ -53,3 +53,8 @@ whole catalog, also with `--skip-invalid`
 **Open.** `a_misquoted_cell_of_over_20_valid_rows_is_refused` is expected to fail. So is
 `a_pair_of_quotes_after_a_digit_does_not_reopen_a_cell`: the first quote of `Kit M8"Pro"` reads as an
 inch mark, so its last is unmatched. 0.2.0 loads that file.
+
+**No rule decides these two.** A writer that quotes cells without doubling their quotes gave equal bytes for both
+readings of each case. `A,"Pad, size 10"⏎B,Kit M8"Pro"` is two rows, or one whose cell ends in `Kit M8"Pro`. Catalogs have
+that form in `Hose 1/2"BSP`, so loading the file can store a line of a cell as a part. Likewise, `K1,"Disc, 15",front`,
+20 valid rows and `Golf,Polo",Ate` are 22 rows or one.

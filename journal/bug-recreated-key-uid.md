@@ -13,3 +13,6 @@
   `recreated_uid_authorizes_no_queued_write_in_cluster_version_2`. It costs one read lock for each group of entries.
 - **Limit:** a node of 0.2.0 neither sends nor checks the identity, so a write that it receives or proposes still has
   that release's bug.
+- **Open:** a leader of 0.2.0 decides alone what it proposes, and a newer follower that rejected the entry would diverge
+  from the nodes that accept it. So no change in this release can fix that leader. The bug ends with the upgrade.
+  `recreated_uid_authorizes_no_write_queued_by_release_0_2` omits the identity as 0.2.0 does, and is expected to fail.

@@ -18,6 +18,11 @@ before text that ends in a digit. Over 20 complete rows before an inch mark are 
 (`a_single_leading_space_does_not_hide_joined_rows` is expected to fail). Single spaces hide any number of
 rows if the quote is in the first column, or if the last delimiter is between digits.
 
+**No rule decides it.** Python's `csv` module writes `A,"Hose, Ate⏎B,Nut, Ate⏎C,Pipe 3/4",Ate` for one row, and a writer
+that only joins its cells writes it for three; the two outputs were compared. The parts list
+`K1,"Kit, front⏎2x,Nut, steel⏎1x,Pipe 3/4",Ate` has the same form. A rule that refuses the first refuses this
+well-formed file, so RFC 4180 decides.
+
 **Regression.** An independent model tester of this fix found that `Golf,  Polo 2004` counted as a right-aligned
 amount, which refused a valid file. An amount now has no lowercase letter. Test:
 `two_spaces_before_prose_are_no_padding`.
