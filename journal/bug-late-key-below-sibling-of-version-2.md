@@ -15,6 +15,6 @@
 | Fail if the stored value differs | Every repeat of a list that was superseded before the upgrade fails |
 | Fail only if another field of the row applies, which rules out a repeat | None, but a late list of `stock` and `price.net` fails below a newer `price.net` |
 
-None was built. A `POST` or a whole object at or above the versions that 0.2.0 stored ends the ambiguity.
+None was built. Each state in which the key is skipped also results from a newer whole object, where 0.2.0 skips it correctly. So every rule that fails a task refuses a feed that worked. A `POST` or a whole object at or above the versions that 0.2.0 stored ends the ambiguity.
 
 **Test.** `a_late_dotted_key_applies_below_a_sibling_of_version_2` asserts that both states are equal, and is expected to fail.

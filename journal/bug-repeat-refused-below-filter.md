@@ -13,7 +13,9 @@
 
 All five histories pass. In 16,000 shuffled price histories, 5,182 instead of 5,307 of 144,036 tasks are refused, late ones included.
 
-**Open.** A repeat still fails if the value at its version is unknown or lies inside a merged interval, and a newer filter needs a value that depends on it. The task changes nothing. The tester's model refuses a repeat in 41 of about 23,000 histories, of which 10 passed before that tracking. Expected to fail: `a_repeated_dotted_key_succeeds_within_merged_past_values`.
+**Inside a merged interval**, a repeat cannot be recognized. But no past value changes if the update turns each candidate into one of the candidates, and the next interval has another scalar at each of its keys (`keeps_merged_values`). The tests are `a_repeated_dotted_key_succeeds_within_merged_past_values` and the model `late_updates_within_merged_past_values_give_the_result_of_version_order`, which fails without the second condition.
+
+**Open.** A repeat still fails if the value at its version is unknown or lies inside a merged interval that does not meet both conditions, and a newer filter needs a value that depends on it. The task changes nothing. Before that rule, the tester's model refused a repeat in 41 of about 23,000 histories, of which 10 passed before that tracking. Expected to fail: `a_repeated_dotted_key_succeeds_within_unknown_past_values`.
 
 **Not built.** Recognizing every repeat needs a hash of each write in each stamp.
 

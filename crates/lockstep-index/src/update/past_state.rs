@@ -91,7 +91,7 @@ fn determines_path(write: &KeyWrite<&str>, path: &str) -> bool {
 
 /// Returns the scalar at `path` in the past `value` of `key`, if one member holds it and no other
 /// member overlaps `path`.
-fn find_scalar<'a>(key: &str, value: &'a PastValue, path: &str) -> Option<&'a str> {
+pub(super) fn find_scalar<'a>(key: &str, value: &'a PastValue, path: &str) -> Option<&'a str> {
     let (object, path) = match value {
         PastValue::Json(json) if json.starts_with('{') => {
             (&**json, strip_parent_path(path, &unescape_string(key))?)

@@ -147,7 +147,12 @@ impl<'a> VersionedDocument<'a> {
             && !groups.is_empty();
         let old_keys = may_move_keys.then(|| self.editor.iterate_keys().collect_vec());
         self.record_arrival(write, version);
+        let mut ambiguous_keys = self.list_ambiguous_keys(write.action.get_row(), version);
         let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
+        ambiguous_keys.retain(|key| self.editor.get_version(key).is_some());
+        if matches!(write.action, Action::Update(_)) {
+            ambiguous_keys.iter().try_for_each(|key| self.check_version_2_arrays(key, version))?;
+        }
         if let Some(feed_hash) = write.feed_hash {
             // A row without a version can be above the time of its feed.
             let feed_version = self.rules.select_version(write, WriteVersion::LOWEST);
@@ -155,7 +160,7 @@ impl<'a> VersionedDocument<'a> {
         }
         self.precedes_dropped_filter |= write.version.is_some()
             && self.rules.versions.is_some_and(|it| version < it.state.get_dropped_version());
-        if self.repeat_filters(old_states, version, &mut result.pending_states)? {
+        if self.repeat_filters(old_states, version, &ambiguous_keys, &mut result.pending_states)? {
             (is_applied, is_outdated) = (false, true);
             if let Some(keys) = old_keys {
                 self.editor.sort_fields(keys.into_iter().map(|(key, _)| key));
@@ -348,10 +353,12 @@ impl<'a> VersionedDocument<'a> {
 
     /// Applies the filters above `version` that match because of a write at that version, and
     /// returns whether there was one. `old_states` has the states before the write, by group.
+    /// Fails if such a filter reads one of the write's `ambiguous_keys`.
     fn repeat_filters(
         &mut self,
         mut old_states: Vec<Option<States>>,
         mut version: WriteVersion,
+        ambiguous_keys: &[&str],
         pending_states: &mut Vec<PendingState>,
     ) -> Result<bool, ApiError> {
         let (groups, mut is_deleted) = (&self.rules.filter_floors.groups, false);
@@ -363,7 +370,9 @@ impl<'a> VersionedDocument<'a> {
             let matches =
                 matches.filter(|it| self.removal_version.is_none_or(|end| it.version < end));
             let Some(first) = matches.min_by_key(FilterMatch::get_sort_key) else { break };
-            if !first.is_certain {
+            let paths = &groups[first.group_index].paths[..];
+            let is_read = |key: &&str| paths.iter().any(|path| overlaps_path(key, path));
+            if !first.is_certain || ambiguous_keys.iter().any(is_read) {
                 return Err(self.create_error(format_args!(
                     "is older than a full feed or deletion by `{:.100}`, and the index no longer \
                      has the state that decides whether that task deletes the document",
@@ -371,11 +380,10 @@ impl<'a> VersionedDocument<'a> {
                 )));
             }
             (version, is_deleted) = (first.version, true);
-            let filter_paths = Some(&groups[first.group_index].paths[..]);
             let deletion = Write {
                 action: Action::Delete,
                 version: Some(version),
-                filter_paths,
+                filter_paths: Some(paths),
                 feed_hash: None,
             };
             self.insert_write(&deletion, version)?;

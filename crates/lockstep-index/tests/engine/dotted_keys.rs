@@ -485,12 +485,46 @@ fn a_late_key_is_removed_below_a_path_that_a_replacement_stored_twice() {
     );
 }
 
+/// Asserts that both cluster versions add `p.eu` to a replacement with `members` at its own version.
+fn assert_replacement_adds_column(members: &str, newer_parent: &str) {
+    let [original, extended] = ["", r#","p.eu":42"#].map(|it| format!("POST{members}{it}"));
+    let writes = [(1, &*original), (2, newer_parent), (1, &*extended)];
+    let expected = Some(create_row(1, &format!(r#"{members},{newer_parent},"p.eu":42"#)));
+    assert_eq!(read_last_document(&create_upgraded_engine(&writes, &[])), expected);
+    let engine = create_upgraded_engine(&writes[..2], &writes[2..]);
+    assert_eq!(read_last_document(&engine), expected, "the new column is lost");
+}
+
+#[test]
+fn a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_2() {
+    assert_replacement_adds_column(r#""z":1"#, r#""p":"L""#);
+    for members in [r#""p":"M""#, r#""p":null"#, r#""p":["M"]"#] {
+        for newer_parent in [r#""p":"L""#, r#""p":null"#, r#""p":["L"]"#] {
+            assert_replacement_adds_column(members, newer_parent);
+        }
+    }
+}
+
+/// A known issue. The same state results if `p.eu` was stored, and an object has removed it.
 #[test]
 #[should_panic(expected = "the new column is lost")]
-fn a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_2() {
-    let engine = create_upgraded_engine(&[(1, r#"POST"p":"M""#), (2, r#""p":"L""#)], &[]);
-    let task = create_task(1, r#"POST"p":"M","p.eu":42"#).with_version(1);
-    assert_eq!(engine.apply_task(task).error, None);
-    let expected = create_row(1, r#""p":"L","p.eu":42"#);
-    assert_eq!(read_last_document(&engine), Some(expected), "the new column is lost");
+fn a_replacement_without_the_parent_adds_a_dotted_key_below_null_of_version_2() {
+    assert_replacement_adds_column(r#""z":1"#, r#""p":null"#);
+}
+
+#[test]
+fn a_late_column_of_a_flat_table_applies_below_a_parent_of_version_2() {
+    for parent in [r#""q":null"#, r#""q":"L""#] {
+        let writes = [
+            (1, r#""q":"M""#),
+            (3, parent),
+            (4, "FILTERq.supplier = south"),
+            (2, r#""q.supplier":"east""#),
+        ];
+        for old_count in 2..=writes.len() {
+            let engine = create_upgraded_engine(&writes[..old_count], &writes[old_count..]);
+            let expected = create_row(1, &format!(r#"{parent},"q.supplier":"east""#));
+            assert_eq!(read_last_document(&engine), Some(expected));
+        }
+    }
 }

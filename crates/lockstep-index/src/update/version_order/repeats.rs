@@ -1,10 +1,15 @@
 //! Recognizes the repeated writes to an object, which leave its past values valid.
 
+use std::cell::LazyCell;
+
+use lockstep_types::ApiError;
+
 use super::VersionedDocument;
 use super::key_log::may_have_members;
 use crate::update::decision::Action;
 use crate::update::editor::DocumentEditor;
-use crate::versioning::{PastValue, ValueInterval, WriteVersion, create_past_value};
+use crate::update::past_state::find_scalar;
+use crate::versioning::{PastValue, ValueInterval, ValueKind, WriteVersion, create_past_value};
 use crate::{RawField, get_top_level_name, iterate_fields, iterate_parent_paths, push_field};
 
 impl VersionedDocument<'_> {
@@ -30,6 +35,7 @@ impl VersionedDocument<'_> {
 
     /// If `action` repeats the replacement that has set the floor, lists its dotted keys that a
     /// newer parent has removed. Cluster version 2 kept no record of that parent's members.
+    /// It omits the columns of a flat table, which an export may add without a new version.
     pub(super) fn list_keys_removed_in_version_2<'r>(
         &self,
         action: Action<'r>,
@@ -39,16 +45,69 @@ impl VersionedDocument<'_> {
         if version != self.floor || !self.history.overlaps_version_2(version) {
             return Vec::new();
         }
-        let is_newer = |key| self.editor.get_version(key) > Some(version);
+        let flat_keys = LazyCell::new(|| {
+            let fields = iterate_fields(row).filter(|it| !it.value.starts_with('{'));
+            foldhash::HashSet::from_iter(fields.map(|it| it.key))
+        });
+        let removes_keys = |parent| {
+            let may_follow_object = |value: &str| value == "null" || value.starts_with('[');
+            self.editor.get_version(parent) > Some(version)
+                && (self.editor.has_object(parent)
+                    || may_follow_object(&self.editor.read_value(parent))
+                        && !flat_keys.contains(parent))
+        };
         let mut removed_keys = Vec::new();
         for RawField { key, value } in iterate_fields(row) {
             match self.editor.get_version(key) {
                 Some(current) if current > version || self.editor.read_value(key) == value => {}
-                None if iterate_parent_paths(key).any(is_newer) => removed_keys.push(key),
+                None if iterate_parent_paths(key).any(removes_keys) => removed_keys.push(key),
                 _ => return Vec::new(),
             }
         }
         removed_keys
+    }
+
+    /// Lists the dotted keys of `row` that are absent at `version` and have a newer parent. Each is
+    /// either a new column, or was removed with an object that cluster version 2 did not record.
+    pub(super) fn list_ambiguous_keys<'r>(
+        &self,
+        row: &'r str,
+        version: WriteVersion,
+    ) -> Vec<&'r str> {
+        if self.history.version_2_end <= Some(version) {
+            return Vec::new();
+        }
+        let is_newer = |key| self.editor.get_version(key) > Some(version);
+        let is_absent = |key| {
+            self.editor.get_version(key).is_none()
+                || is_newer(key) && *self.history.find_value(key, version).0 == PastValue::Absent
+        };
+        let keys = iterate_fields(row).map(|field| field.key);
+        keys.filter(|&key| iterate_parent_paths(key).any(is_newer) && is_absent(key)).collect()
+    }
+
+    /// Fails if an update at `version` has stored the ambiguous `key` beside a newer array of
+    /// cluster version 2, which also refused that update.
+    pub(super) fn check_version_2_arrays(
+        &mut self,
+        key: &str,
+        version: WriteVersion,
+    ) -> Result<(), ApiError> {
+        if self.removal_version.is_some() || self.editor.get_version(key) != Some(version) {
+            return Ok(());
+        }
+        for parent in iterate_parent_paths(key) {
+            if let Some(current) = self.editor.get_version(parent).filter(|it| *it > version)
+                && self.history.overlaps_version_2(current)
+                && self.editor.find_kind(parent) == Some(ValueKind::Array)
+            {
+                return Err(self.create_error(format_args!(
+                    "adds `{key}` beside the newer array `{parent}`, and releases before 0.3.0 \
+                     did not record whether that array replaced an object"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn repeats_object(&self, name: &str, action: Action, version: WriteVersion) -> bool {
@@ -78,21 +137,62 @@ impl VersionedDocument<'_> {
             return first.is_object()
                 && create_past_value(&self.rules.schema.settings, field) == first;
         }
-        let Some(&[Some(value)]) = past_value.list_candidates().as_deref() else { return false };
+        let Some(&[Some(value)]) = past_value.list_candidates().as_deref() else {
+            return matches!(action, Action::Update(_))
+                && self.keeps_merged_values(name, &fields, version);
+        };
         match (action, &fields[..]) {
             _ if !value.starts_with('{') => false,
             (_, &[field]) if field.key == name => {
                 create_past_value(&self.rules.schema.settings, field) == *past_value
             }
             (Action::Update(_), [_, ..]) => {
-                let (mut stored, mut update) = ("{}".to_owned(), "{}".to_owned());
-                push_field(&mut stored, RawField { key: name, value });
-                fields.iter().for_each(|field| push_field(&mut update, *field));
-                let mut editor = DocumentEditor::new(&stored, std::iter::repeat(version));
-                self.rules.merge_update(&mut editor, (&update, version), |_| false, |_| {}).is_ok()
-                    && editor.read_value(name) == value
+                self.update_object(name, value, &fields).is_some_and(|updated| updated == value)
             }
             _ => false,
         }
+    }
+
+    /// Whether an update of the dotted `fields` at `version` turns each candidate of a merged
+    /// interval into one of them, and the next interval overwrites them all. No past value of the
+    /// object `name` changes then, even if the update is no repeat.
+    fn keeps_merged_values(&self, name: &str, fields: &[RawField], version: WriteVersion) -> bool {
+        let Some([merged, next, ..]) = self.history.values.get(name).map(Vec::as_slice) else {
+            return false;
+        };
+        let PastValue::OneOf(candidates) = &merged.value else { return false };
+        let is_overwritten = |field: &RawField, candidate: &PastValue| {
+            let [old, new] =
+                [candidate, &next.value].map(|it| find_scalar(name, it, &field.name()));
+            !field.value.starts_with(['{', '['])
+                && old.zip(new).is_some_and(|(old, new)| old != new)
+        };
+        let stays_candidate = |json: &String| {
+            let candidate = PastValue::Json(json.clone());
+            fields.iter().all(|field| is_overwritten(field, &candidate))
+                && (self.update_object(name, json, fields))
+                    .is_some_and(|updated| candidates.contains(&Some(updated)))
+        };
+        // A newer write in the interval may overwrite only some of several fields.
+        let is_covered = version == merged.last || version < merged.last && fields.len() == 1;
+        is_covered
+            && merged.first < version
+            && version < next.first
+            && !(fields.is_empty() || merged.is_gap || next.is_gap)
+            && merged.has_dotted_keys
+            && next.value.is_object()
+            && !self.history.overlaps_version_2(merged.first)
+            && candidates.iter().all(|candidate| candidate.as_ref().is_some_and(stays_candidate))
+    }
+
+    /// Returns the JSON `object` of the top-level field `name` after an update of `fields`.
+    fn update_object(&self, name: &str, object: &str, fields: &[RawField]) -> Option<String> {
+        let (mut stored, mut update) = ("{}".to_owned(), "{}".to_owned());
+        push_field(&mut stored, RawField { key: name, value: object });
+        fields.iter().for_each(|field| push_field(&mut update, *field));
+        let version = WriteVersion::LOWEST;
+        let mut editor = DocumentEditor::new(&stored, std::iter::repeat(version));
+        self.rules.merge_update(&mut editor, (&update, version), |_| false, |_| {}).ok()?;
+        Some(editor.read_value(name).into_owned())
     }
 }

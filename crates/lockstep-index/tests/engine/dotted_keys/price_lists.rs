@@ -304,9 +304,7 @@ fn a_repeated_object_succeeds_below_a_filter_and_swapped_price_lists() {
     assert_repeat_is_ignored(&[], &writes, NORTH_UPDATE);
 }
 
-/// A known issue. A merged interval does not record which of its values each write has set.
 #[test]
-#[should_panic(expected = "the repeat failed")]
 fn a_repeated_dotted_key_succeeds_within_merged_past_values() {
     let writes = [
         r#""p":{"net":1}"#,
@@ -316,13 +314,75 @@ fn a_repeated_dotted_key_succeeds_within_merged_past_values() {
         r#""p":{"net":5}"#,
         r#""p.net":6"#,
     ];
+    assert_repeats_change_nothing(&writes, &[2, 2, 1, 3, 2]);
+}
+
+/// A known issue. A merged interval keeps up to four values.
+#[test]
+#[should_panic(expected = "the repeat failed")]
+fn a_repeated_dotted_key_succeeds_within_unknown_past_values() {
+    let updates = Vec::from_iter((2..=6).map(|price| format!(r#""p.net":{price}"#)));
+    let mut writes = vec![r#""p":{"net":1}"#];
+    writes.extend(updates.iter().map(String::as_str));
+    writes.extend([FREE_PART_DELETION, r#""p":{"net":8}"#, r#""p.net":9"#]);
     assert_repeats_change_nothing(&writes, &[2]);
 }
 
+/// Asserts that `repeat` fails and changes nothing after the writes of both cluster versions.
+fn assert_repeat_is_refused(
+    old_writes: &[(usize, &str)],
+    new_writes: &[(usize, &str)],
+    repeat: (usize, &str),
+) {
+    let engine = create_upgraded_engine(old_writes, new_writes);
+    let (document, versions) = (read_last_document(&engine), export_versions(&engine));
+    let error = engine.apply_task(create_task(1, repeat.1).with_version(repeat.0)).error;
+    assert_eq!(read_last_document(&engine), document, "{old_writes:?}, {new_writes:?}");
+    assert_eq!(export_versions(&engine), versions);
+    assert_eq!(error.map(|error| error.code), Some(ErrorCode::InvalidDocumentVersion));
+}
+
+const SOUTH_UPDATE: (usize, &str) = (2, r#""q.supplier":"south""#);
+
 #[test]
-#[should_panic(expected = "left: None")]
 fn a_repeated_update_deletes_no_document_of_version_2() {
-    let key = (2, r#""q.supplier":"south""#);
-    let writes = [(1, r#""q":{"supplier":"north"}"#), key, (3, r#""q":null"#)];
-    assert_repeat_is_ignored(&writes, &[(4, SOUTH_DELETION)], key);
+    let writes = [(1, r#""q":{"supplier":"north"}"#), SOUTH_UPDATE, (3, r#""q":null"#)];
+    // After this history the update is late, and the filter deletes the document in version order.
+    let flat_table = create_upgraded_engine(&[(1, r#""q":1"#), writes[2]], &[]);
+    let engine = create_upgraded_engine(&writes, &[]);
+    assert_eq!(read_last_document(&engine), read_last_document(&flat_table));
+    assert_eq!(export_versions(&engine), export_versions(&flat_table));
+
+    assert_repeat_is_refused(&writes, &[(4, SOUTH_DELETION)], SOUTH_UPDATE);
+    for newest in [r#""q":5"#, r#""q.supplier":"east""#, r#""z":5"#] {
+        assert_repeat_is_refused(&writes, &[(4, SOUTH_DELETION), (5, newest)], SOUTH_UPDATE);
+    }
+}
+
+/// A known issue. The same state results if the row did not have `q.supplier` yet.
+#[test]
+#[should_panic(expected = "the dotted key is restored")]
+fn a_repeated_flat_row_restores_no_key_beside_a_scalar_of_version_2() {
+    let (row, scalar) = ((1, r#"POST"q":1,"q.supplier":"south""#), (3, r#""q":3"#));
+    let engine = create_upgraded_engine(&[row, (2, r#""q":{"supplier":"north"}"#), scalar], &[]);
+    let flat_table = create_upgraded_engine(&[(1, r#"POST"q":1"#), scalar], &[]);
+    let expected = read_last_document(&flat_table);
+    assert_eq!(read_last_document(&engine), expected);
+    assert_eq!(export_versions(&engine), export_versions(&flat_table));
+    engine.apply_task(create_task(1, row.1).with_version(row.0));
+    assert_eq!(read_last_document(&engine), expected, "the dotted key is restored");
+}
+
+#[test]
+fn a_repeated_flat_row_deletes_no_document_of_version_2() {
+    let row = (1, r#"POST"q":1,"q.supplier":"south""#);
+    let writes = [row, (2, r#""q":{"supplier":"north"}"#), (3, r#""q":3"#)];
+    assert_repeat_is_refused(&writes, &[(4, SOUTH_DELETION)], row);
+}
+
+#[test]
+fn a_repeated_dotted_key_is_not_stored_beside_an_array_of_version_2() {
+    assert_repeat_is_refused(&[NORTH_UPDATE, SOUTH_UPDATE, (3, r#""q":[]"#)], &[], SOUTH_UPDATE);
+    let writes = [NORTH_UPDATE, SOUTH_UPDATE, (3, r#""q":[{"supplier":"east"}]"#)];
+    assert_repeat_is_ignored(&writes, &[], SOUTH_UPDATE);
 }

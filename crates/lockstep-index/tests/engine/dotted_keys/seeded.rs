@@ -216,6 +216,73 @@ fn price_updates_and_filters_give_the_result_of_version_order() {
     assert!(check_generated_writes(seeds, 7, 7, true, generate_price_write) < 0.15);
 }
 
+/// The late updates reuse a version, with the same or another value. A late filter follows them.
+#[test]
+fn late_updates_within_merged_past_values_give_the_result_of_version_order() {
+    let (engine, reference) = (TestEngine::new(), TestEngine::new());
+    for seed in 0..read_seed_count() {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let generate_update = |random: &mut StdRng, version: usize| {
+            let rows = [r#""p.a":A"#, r#""p.a":A"#, r#""p.b":B"#, r#""p.a":A,"p.b":B"#];
+            let [a, b] = [(); 2].map(|()| (version - random.random_range(0..2)).to_string());
+            (version, rows.choose(random).unwrap().replace('A', &a).replace('B', &b))
+        };
+        let last_version = random.random_range(5..8);
+        let mut writes = vec![(1, r#""p":{"a":1,"b":1},"z":1"#.to_owned())];
+        writes.extend((2..=last_version).map(|version| generate_update(random, version)));
+        for _ in 0..2 {
+            let version = random.random_range(2..last_version - 2);
+            let choices = [writes[version - 1].clone(), generate_update(random, version)];
+            writes.extend(choices.choose(random).cloned());
+        }
+        let (path, version) =
+            (["p.a", "p.b"].choose(random).unwrap(), random.random_range(2..last_version));
+        writes.push((version, format!("FILTER{path} = {}", random.random_range(1..=version))));
+        reset_index(&engine, Some("v"), true);
+        let accepted =
+            Vec::from_iter(writes.iter().filter(|it| apply_write(&engine, it).is_none()));
+        let (actual, history) = (read_last_document(&engine), format_writes(&accepted));
+        assert!(accepted.len() + 1 >= writes.len(), "seed {seed}: only {history} succeeded");
+        assert_eq!(
+            Some(actual),
+            compute_expectation(&reference, &accepted),
+            "seed {seed}: {history}"
+        );
+    }
+}
+
+#[test]
+fn a_repeat_deletes_no_field_of_a_history_that_begins_in_version_2() {
+    let mut engine = TestEngine::new();
+    for seed in 0..read_seed_count() * 4 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut writes = Vec::from_iter((1..7).map(|it| (it, generate_price_write(random, it))));
+        writes.push((7, "FILTERp.a = 0".to_owned()));
+        let version_2_end = random.random_range(2..7);
+        engine.engine_version = 2;
+        reset_index(&engine, Some("v"), true);
+        for write in &writes {
+            engine.engine_version = if write.0 <= version_2_end { 2 } else { ENGINE_VERSION };
+            assert_eq!(apply_write(&engine, write), None);
+        }
+        let history = format_writes(&Vec::from_iter(&writes));
+        let Some(Value::Object(stored)) = read_last_document(&engine) else { continue };
+        writes.shuffle(random);
+        for write in &writes {
+            apply_write(&engine, write);
+            let actual = json!(read_last_document(&engine));
+            assert!(
+                stored.keys().all(|key| actual.get(key).is_some()),
+                "seed {seed}, upgraded after {version_2_end}: {history} and {write:?} give {actual}"
+            );
+            // See `a_repeated_dotted_key_stays_removed_with_its_object_of_version_2`.
+            if actual.as_object() != Some(&stored) {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn the_late_rows_of_one_payload_give_the_result_of_version_order() {
     let (engine, reference) = (TestEngine::new(), TestEngine::new());
@@ -261,6 +328,22 @@ fn list_newer_numbers(path: &str, value: &Value, version: usize) -> Vec<(String,
     }
 }
 
+/// Lists the keys of the update `write` that `document` lacks beside a newer array whose version is
+/// at most `version_2_end`. Cluster version 2 refuses such an update.
+fn list_keys_below_old_arrays(
+    document: &Value,
+    (version, write): &Write,
+    version_2_end: usize,
+) -> Vec<String> {
+    let row: Map<_, _> = serde_json::from_str(&format!("{{{write}}}")).unwrap_or_default();
+    let is_old_array = |parent| {
+        let numbers = list_newer_numbers("", &document[parent], *version);
+        document[parent].is_array() && numbers.iter().any(|it| it.1 <= version_2_end as u64)
+    };
+    let keys = row.keys().filter(|key| document.get(key).is_none());
+    keys.filter(|key| iterate_parent_paths(key).any(is_old_array)).cloned().collect()
+}
+
 #[test]
 fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_2() {
     let mut engine = TestEngine::new();
@@ -295,6 +378,7 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
                 || list_newer_numbers("", &json!(read_last_document(&engine)), write.0);
             let mut expected = list_numbers();
             applied.push(write);
+            let old_document = json!(read_last_document(&engine));
             let (error, actual) = (apply_write(&engine, write), list_numbers());
             // An outdated write may remove what only another outdated write has added.
             expected.retain(|number| stored.contains(number) || actual.contains(number));
@@ -303,8 +387,15 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
                 old_count + 2,
                 format_writes(&applied)
             );
+            // Whether such a key outlasts its array is unknown, so it must not be stored.
+            let ambiguous_keys = list_keys_below_old_arrays(&old_document, write, old_count + 2);
+            let document = json!(read_last_document(&engine));
+            assert!(ambiguous_keys.iter().all(|key| document.get(key).is_none()), "{history}");
+            let is_refused = error == Some(ErrorCode::InvalidDocumentVersion)
+                && !ambiguous_keys.is_empty()
+                && document == old_document;
             assert!(
-                error.is_none() && actual == expected,
+                is_refused || error.is_none() && actual == expected,
                 "{history} gives {error:?} and {actual:?} instead of {expected:?}"
             );
         }
