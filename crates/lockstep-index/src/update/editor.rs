@@ -176,6 +176,8 @@ fn list_shadowed_keys<'a>(
     match (value.as_bytes().first(), shadowing) {
         (Some(b'{'), Shadowing::Version2) | (Some(b'['), Shadowing::ObjectsAndArrays) => {
             find_dotted_keys(fields, &mut key.to_owned(), value, shadowing, &mut indexes);
+            // In cluster version 2, the version of a removed key can make `field` outdated.
+            indexes.retain(|&index| shadowing == Shadowing::Version2 || fields[index].is_present());
         }
         (Some(b'{'), _) => indexes = key_index.list_dotted_keys(fields, key),
         _ => {}

@@ -528,3 +528,17 @@ fn a_late_column_of_a_flat_table_applies_below_a_parent_of_version_2() {
         }
     }
 }
+
+#[test]
+fn a_key_that_its_payload_has_removed_makes_no_array_outdated() {
+    let rows = [
+        r#""v":2,"p":[{"a":{"b":2},"c":2}]"#,
+        r#""v":3,"p":3,"p.a.b":3"#,
+        r#""v":4,"p.a":{}"#,
+        r#""v":1,"p.c":1"#,
+    ];
+    let engine = create_upgraded_engine(&[], &[]);
+    let task = Task::update_documents(Value::from_iter(rows.map(|row| create_row(1, row))));
+    assert_eq!(engine.apply_task(task).error, None);
+    assert_eq!(read_last_document(&engine), Some(create_row(1, r#""v":4,"p":3,"p.a":{}"#)));
+}
