@@ -6,6 +6,7 @@
 mod backward_steps;
 mod drift;
 mod log_time;
+mod write_time;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,7 +23,8 @@ use tokio::time::sleep;
 use self::backward_steps::BackwardStepDetector;
 use self::drift::SampleHistory;
 pub(crate) use self::log_time::LogTimeBounds;
-use self::log_time::LogTimeHistory;
+use self::log_time::LogTimes;
+use self::write_time::RecentTimes;
 use crate::consensus::{ClusterView, Consensus};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -143,7 +145,8 @@ pub(crate) struct ClusterClock {
     /// An earlier cluster time with its local boot time, possibly from an earlier process.
     known_time: Mutex<Option<(TimestampMicros, Duration)>>,
     backward_steps: Mutex<BackwardStepDetector>,
-    log_times: Mutex<LogTimeHistory>,
+    log_times: Mutex<LogTimes>,
+    recent_times: Mutex<RecentTimes>,
 }
 
 impl ClusterClock {
@@ -164,6 +167,7 @@ impl ClusterClock {
             known_time: Mutex::default(),
             backward_steps: Mutex::default(),
             log_times: Mutex::default(),
+            recent_times: Mutex::default(),
         });
         let service = this.clone();
         this.endpoint.register_service(move |ReadClock| {
@@ -383,6 +387,7 @@ impl ClusterClock {
             self.logged_time
                 .store(self.consensus.read_state(|state| state.last_timestamp()), Relaxed);
             self.samples.lock().retain(|id, _| *id != view.node_id && view.is_voter(*id));
+            self.record_log_time_estimate();
             let sample_voters = async {
                 let voters = view.list_other_voters();
                 join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;

@@ -38,6 +38,9 @@ pub(super) struct ArrivalStamp {
     /// The arrival according to the leaders that the submitter has sampled.
     #[serde(default)]
     pub log_time: Option<LogTimeBounds>,
+    /// The arrival according to the submitter itself, if it had sampled no leader by then.
+    #[serde(default)]
+    pub unsampled_log_time: Option<LogTimeBounds>,
     /// Whether the write was confirmed under the leader that listed it, with a valid stamp.
     #[serde(default)]
     pub is_listing_confirmed: bool,
@@ -65,6 +68,7 @@ pub(super) struct ArrivalTime {
     pub latest: Duration,
     /// As in [`ArrivalStamp`], for the earliest arrival.
     log_time: Option<LogTimeBounds>,
+    unsampled_log_time: Option<LogTimeBounds>,
     strict_earliest: Duration,
     strict_latest: Duration,
     was_reserved: bool,
@@ -96,6 +100,9 @@ impl ArrivalStamp {
             earliest: earliest.saturating_sub(self.max_age_error),
             latest,
             log_time: self.log_time.map(|time| time.subtract_duration(self.max_age_error)),
+            unsampled_log_time: self
+                .unsampled_log_time
+                .map(|time| time.subtract_duration(self.max_age_error)),
             strict_earliest: strict_earliest.saturating_sub(self.max_age_error),
             strict_latest,
             was_reserved: self.was_reserved,
@@ -127,6 +134,9 @@ impl ArrivalTime {
             earliest: self.earliest.saturating_sub(delay.max),
             latest: self.latest.saturating_sub(delay.min),
             log_time: self.log_time.map(|time| time.subtract_duration(delay.max)),
+            unsampled_log_time: self
+                .unsampled_log_time
+                .map(|time| time.subtract_duration(delay.max)),
             strict_earliest: self.strict_earliest.saturating_sub(delay.strict_max),
             strict_latest: self.strict_latest.saturating_sub(delay.strict_min),
             ..self
@@ -135,12 +145,16 @@ impl ArrivalTime {
 
     /// The earliest timestamp that a leader may have given this arrival, if a sample of this node or
     /// of the submitter proves it lower than `expected`. The cluster time has then stepped forward.
+    /// The submitter's own estimate counts only if neither node has a sample from before the arrival.
     pub fn find_time_before_step(
         &self,
         clock: &ClusterClock,
         expected: TimestampMicros,
     ) -> Option<TimestampMicros> {
-        let bounds = [self.log_time, clock.bound_log_time(self.earliest)].into_iter().flatten();
+        let estimate =
+            self.unsampled_log_time.filter(|_| !clock.has_log_time_sample(self.earliest));
+        let bounds =
+            [self.log_time, clock.bound_log_time(self.earliest), estimate].into_iter().flatten();
         bounds.filter(|bounds| bounds.max < expected).map(|bounds| bounds.min).min()
     }
 

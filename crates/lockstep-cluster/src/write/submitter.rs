@@ -194,6 +194,7 @@ impl LeaderRequest for SubmitTask {
             max_age_error: self.max_age_error,
             has_drift: clock.has_drift(view, time),
             log_time: clock.bound_log_time(time),
+            unsampled_log_time: clock.estimate_unsampled_log_time(time),
             is_listing_confirmed: self.is_listing_confirmed && self.retry_delay.is_none(),
             retry_delay: self.retry_delay,
         });

@@ -78,7 +78,7 @@ impl Session<'_> {
         let (context, Entry { position, work }) =
             (&self.registrar.context, &mut self.entries[offset]);
         let Some(arrival_time) = work.arrival_time else { return offset };
-        let (timestamp, now) = (context.clock.get_time_micros(), context.get_time());
+        let (timestamp, now) = (context.clock.get_write_time_micros(), context.get_time());
         let min_age = now.saturating_sub(arrival_time.latest);
         work.arrival_timestamp = Some(timestamp.saturating_sub(min_age.as_micros() as u64));
         let delay = now.saturating_sub(arrival_time.earliest);

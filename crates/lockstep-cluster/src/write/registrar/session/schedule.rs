@@ -60,7 +60,7 @@ impl<'a> Session<'a> {
     /// Returns the time after which the next pass is due, even if nothing happens.
     pub(super) fn schedule_writes(&mut self) -> Duration {
         let (config, context) = (&self.registrar.config, &self.registrar.context);
-        let timestamp = context.clock.get_time_micros();
+        let timestamp = context.clock.get_write_time_micros();
         self.refuse_expired_writes();
         self.refresh_estimates();
         let next_timer_at = self.expire_timers();
