@@ -156,6 +156,14 @@ impl Consensus {
         self.context.stores.log.is_verified()
     }
 
+    /// Whether the applied membership has `node_id`. That of the view may be uncommitted.
+    pub(crate) fn is_committed_member(&self, node_id: NodeId) -> bool {
+        let state = &self.context.stores.state;
+        state.read_state(|state| {
+            state.header.meta.last_membership.membership().get_node(&node_id).is_some()
+        })
+    }
+
     /// The log index of the newest membership entry.
     pub(crate) fn find_membership_index(&self) -> Option<u64> {
         let stores = &self.context.stores;

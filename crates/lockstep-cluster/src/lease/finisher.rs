@@ -227,7 +227,10 @@ impl BatchFinisher {
                 let task_count = count_registered_tasks(state);
                 (state.next_unfinished_batch_uid(), task_count, state.lease_duration_millis())
             });
-        let duration = (logged_millis.filter(|_| request.can_use_lease))
+        // A key change waits only for the members that its node knows, and the next leader may
+        // discard an uncommitted membership.
+        let can_use_lease = request.can_use_lease && consensus.is_committed_member(session.node_id);
+        let duration = (logged_millis.filter(|_| can_use_lease))
             .map(|millis| Duration::from_millis(millis).min(config.lease_duration));
         let max_holder_count =
             if session.node_id == view.node_id { usize::MAX } else { MAX_NAMED_HOLDER_COUNT };

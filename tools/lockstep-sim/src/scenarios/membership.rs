@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_tasks::{ApiKey, ApiKeyChange};
+use lockstep_tasks::{ApiKey, ApiKeyChange, TaskFilter, TaskOperation};
 
 use super::*;
 
@@ -44,6 +44,34 @@ fn key_change_on_a_stopping_node_outlasts_every_lease() {
         };
         assert!(time_key_creation("first", false) < WRITE_DURATION);
         assert!(time_key_creation("second", true) > LEASE_DURATION);
+    });
+}
+
+/// The next leader may discard an uncommitted membership, and a key change would then not wait for the
+/// lease of the joining node.
+#[test]
+fn joining_node_gets_no_lease_before_its_membership_is_committed() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3000);
+        let count_members = |simulation: &Simulation, index: usize| {
+            simulation.get_node(index).consensus().get_view().members.len()
+        };
+        // The voters lose one append, which stops replication until its timeout. Heartbeats continue.
+        let links = followers.iter().map(|follower| (leader, *follower));
+        simulation.router.lock().blocked_links.extend(links);
+        simulation.send_operation(leader, TaskOperation::DeleteTasks(TaskFilter::default().into()));
+        simulation.run_for_millis(30);
+        simulation.router.lock().blocked_links.clear();
+        simulation.add_joining_host();
+        simulation.wait_until(|simulation| {
+            simulation.hosts[HOST_COUNT].get_node().is_some_and(|it| it.replica().leases.is_fresh())
+        });
+        let informed_count =
+            followers.iter().filter(|it| count_members(simulation, **it) > HOST_COUNT).count();
+        assert!(
+            informed_count >= HOST_COUNT / 2,
+            "{informed_count} followers know the lease holder"
+        );
     });
 }
 
