@@ -79,5 +79,5 @@ time that has since been corrected.
 **Cost.** After a majority of fast clocks is corrected, `enqueuedAt` keeps the old time for 3 s more. A slow leader now
 stamps like the others, so [the refusals under skew](bug-clock-skew-hides-inversion.md) also apply to its tasks.
 
-**Limit.** A majority of clocks that is set back for over 3 s and then forward again is a forward step, which one of
-the two nodes must have sampled.
+**Open.** A majority of clocks that is set back for over 3 s and then corrected, while the submitter is cut off and
+before the new leader starts. `slow_majority_of_clocks_that_neither_node_has_sampled_reorders_no_write` is expected to fail.

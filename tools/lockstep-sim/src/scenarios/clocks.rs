@@ -444,31 +444,45 @@ fn task_timestamps_follow_a_backward_step_of_all_clocks_after_a_delay() {
     });
 }
 
-/// The submitter is cut off while the leader's clock is slow, and the new leader starts afterward.
+/// The submitter is cut off while the clocks of `slow_hosts` are set back, and the new leader starts
+/// afterward.
+fn assert_order_across_unsampled_error(
+    simulation: &mut Simulation,
+    leader: usize,
+    followers: &[usize],
+    slow_hosts: &[usize],
+) {
+    simulation.run_for_millis(2000);
+    simulation.router.lock().blocked_links.extend(list_links(followers[0]));
+    simulation.checker.lock().has_wall_clock_errors = true;
+    slow_hosts.iter().for_each(|index| simulation.hosts[*index].clock.set_error(0.0, -900_000));
+    simulation.run_for_millis(5000);
+    let earlier_arrival = simulation.now;
+    simulation.run_for_millis(100);
+    assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
+    simulation.run_for_millis(300);
+    let later_arrival = simulation.now;
+    slow_hosts.iter().for_each(|index| simulation.hosts[*index].clock.set_error(0.0, 0));
+    simulation.kill_process(followers[1]);
+    simulation.start_hosts(&[followers[1]]);
+    simulation.router.lock().blocked_links.clear();
+    simulation.run_for_millis(2000);
+    simulation.change_leader(leader, followers[1]);
+    assert_only_earlier_write_is_refused(simulation, followers[0], earlier_arrival, later_arrival);
+}
+
 #[test]
 fn slow_leader_clock_that_neither_node_has_sampled_reorders_no_write() {
     run_scenario(|simulation, leader, followers| {
-        simulation.run_for_millis(2000);
-        simulation.router.lock().blocked_links.extend(list_links(followers[0]));
-        simulation.checker.lock().has_wall_clock_errors = true;
-        simulation.hosts[leader].clock.set_error(0.0, -900_000);
-        simulation.run_for_millis(5000);
-        let earlier_arrival = simulation.now;
-        simulation.run_for_millis(100);
-        assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        simulation.run_for_millis(300);
-        let later_arrival = simulation.now;
-        simulation.hosts[leader].clock.set_error(0.0, 0);
-        simulation.kill_process(followers[1]);
-        simulation.start_hosts(&[followers[1]]);
-        simulation.router.lock().blocked_links.clear();
-        simulation.run_for_millis(2000);
-        simulation.change_leader(leader, followers[1]);
-        assert_only_earlier_write_is_refused(
-            simulation,
-            followers[0],
-            earlier_arrival,
-            later_arrival,
-        );
+        assert_order_across_unsampled_error(simulation, leader, followers, &[leader]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "left: Ok(2)\n right: Err(NoQuorum)")]
+fn slow_majority_of_clocks_that_neither_node_has_sampled_reorders_no_write() {
+    run_scenario(|simulation, leader, followers| {
+        let slow_hosts = [leader, followers[2], followers[3]];
+        assert_order_across_unsampled_error(simulation, leader, followers, &slow_hosts);
     });
 }
