@@ -74,7 +74,8 @@ time that has since been corrected.
 
 **Test.** `brief_backward_clock_step_reorders_no_write`, `brief_backward_step_of_all_clocks_reorders_no_write`,
 `slow_leader_clock_that_neither_node_has_sampled_reorders_no_write` and
-`task_timestamps_follow_a_backward_step_of_all_clocks_after_a_delay`.
+`task_timestamps_follow_a_backward_step_of_all_clocks_after_a_delay`. On real processes, with a step of 1 s, 1eb5ccc
+accepted the delayed write in 6 of 6 rounds, and the fix refused all 6.
 
 **Cost.** After a majority of fast clocks is corrected, `enqueuedAt` keeps the old time for 3 s more. A slow leader now
 stamps like the others, so [the refusals under skew](bug-clock-skew-hides-inversion.md) also apply to its tasks.
