@@ -542,3 +542,15 @@ fn a_key_that_its_payload_has_removed_makes_no_array_outdated() {
     assert_eq!(engine.apply_task(task).error, None);
     assert_eq!(read_last_document(&engine), Some(create_row(1, r#""v":4,"p":3,"p.a":{}"#)));
 }
+
+#[test]
+fn a_late_object_leaves_no_dotted_key_beside_it_after_an_unlogged_scalar() {
+    let writes =
+        [(5, r#""p.a":5"#), (3, r#""p.a":3"#), (4, r#""p.a.b":4"#), (2, r#""p.a":[{"b":2}]"#)];
+    let engine = create_upgraded_engine(&[], &writes);
+    let expected = match engine.apply_task(create_task(1, r#""p":{}"#).with_version(1)).error {
+        Some(error) if error.code == ErrorCode::InvalidDocumentVersion => r#""p.a":5,"p.a.b":4"#,
+        _ => r#""p":{"a":5,"a.b":4}"#,
+    };
+    assert_eq!(read_last_document(&engine), Some(create_row(1, expected)));
+}

@@ -424,9 +424,13 @@ impl<'a> VersionedDocument<'a> {
                 (&mut *self, RawField { key, value });
             let is_below_array = editor.find_kind(key).is_none();
             // The write was accepted, so an unlogged one may have replaced the array before it.
+            // If that write now leads into an object, `key` cannot stay at the top level.
             let may_follow_gap = || {
+                let is_top_level =
+                    |key| editor.find_top_level_field(key).is_none_or(|it| it.0 == key);
                 writes
                     .iterate_parents(key, next_index)
+                    .filter(|it| is_top_level(it.key))
                     .any(|it| it.gap.is_some_and(|[first, _]| first <= version))
             };
             let stays_flat = editor.pinned_keys.contains(key)
