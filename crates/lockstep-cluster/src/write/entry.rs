@@ -179,7 +179,9 @@ impl Entry {
             // The logged queue has no keys.
             None => self.position.index_uids == index_uids,
             Some(own) => {
-                own.record.idempotency_key.key == key.key
+                let is_reserved = self.work.intent == Intent::Reserve;
+                let reserved_key = own.reserved_key.filter(|_| is_reserved);
+                reserved_key.unwrap_or(own.record.idempotency_key.key) == key.key
                     && own.record.authorizing_key_uid == record.authorizing_key_uid
             }
         }

@@ -19,7 +19,7 @@ pub(super) enum Intent {
     Hold,
     Abandon,
     /// Like `Hold`, for a write whose body has arrived and is still being decompressed, validated or
-    /// staged. The submission has neither the payload nor the client's idempotency key.
+    /// staged. The submission has no payload, and its record has a generated idempotency key.
     Reserve,
 }
 
@@ -69,6 +69,9 @@ pub(super) struct Submission {
     /// key, which may have been created again with other actions before a retry.
     #[serde(default)]
     pub alternate_request_hash: Option<[u8; 16]>,
+    /// The hash of the client's idempotency key for a reserved write.
+    #[serde(default)]
+    pub reserved_key: Option<[u8; 16]>,
 }
 
 impl Submission {

@@ -266,6 +266,7 @@ impl SubmitTask {
             first_unapplied_task_uid: request.first_unapplied_task_uid,
             validation_error: request.validation_error,
             alternate_request_hash,
+            reserved_key: None,
         };
         Ok(Self {
             submission,
@@ -667,6 +668,7 @@ impl Writer {
             return;
         }
         let declared_bytes = request.client.declared_bytes;
+        let key = build_idempotency_key(request, 0, None);
         let request = TaskRequest { idempotency_key: None, ..request.clone() };
         let request_id = generate_request_id(&self.node.replica.context);
         *reservation =
@@ -675,6 +677,7 @@ impl Writer {
             task.set_last_byte_time(self, last_byte_at);
             (task.submission.intent, task.submission.declared_bytes) =
                 (Intent::Reserve, declared_bytes);
+            task.submission.reserved_key = (!key.is_generated).then_some(key.key);
             drop(task.wait_for_decision(self).await);
         }
     }

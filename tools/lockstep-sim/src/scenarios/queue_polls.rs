@@ -181,7 +181,6 @@ fn full_queue_of_a_new_leader_refuses_no_retry_of_a_queued_write() {
 }
 
 #[test]
-#[should_panic(expected = "TooManyRequests")]
 fn full_queue_refuses_no_retry_of_a_reserved_write() {
     run_scenario(|simulation, leader, followers| {
         let _held = simulation.hold_deletion(leader);
