@@ -10,6 +10,7 @@ mod attributes;
 mod codes;
 mod folding;
 mod language;
+mod markup;
 mod numbers;
 mod settings;
 mod synonyms;

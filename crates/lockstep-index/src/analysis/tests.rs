@@ -246,12 +246,63 @@ fn dictionary_words_are_the_leftmost_longest_matches() {
             .dedup()
             .tuple_windows()
             .collect_vec();
-        Tokenizer::new(&TokenizerOptions { dictionary, ..TokenizerOptions::default() })
-            .tokenize(&text, &mut tokens);
+        Tokenizer::new(&TokenizerOptions {
+            dictionary,
+            has_version_2_numbers: true,
+            ..TokenizerOptions::default()
+        })
+        .tokenize(&text, &mut tokens);
         assert_eq!(
             tokens.iter().map(|token| (token.start, token.end)).collect_vec(),
             expected,
             "{text}"
         );
     }
+}
+
+fn check_dictionary_boundaries(has_version_2_numbers: bool) {
+    let dictionary = ["A/C", "AC", "4x4", "C++", "刹车"].map(String::from).into();
+    let options = TokenizerOptions { dictionary, has_version_2_numbers, ..Default::default() };
+    for (text, expected) in [
+        ("HONDA/CIVIC BRACKET ACURA MAC ÄAC", "honda_civic bracket acura mac aac"),
+        ("A/C (A/C) AC12 4x4 14x40", "a/c a/c ac_12 4x4 14+x+40"),
+        ("C++17 C++x 前刹车片 前A/C", "c++_17 c++_x 前_刹车_片 前_a/c"),
+    ] {
+        assert_eq!(render_tokens(&Tokenizer::new(&options), text), expected, "tokens of {text}");
+    }
+}
+
+#[test]
+fn a_dictionary_word_splits_no_other_word() {
+    check_dictionary_boundaries(false);
+}
+
+/// A known issue: see `journal/bug-dictionary-word-splits-words.md`.
+#[test]
+#[should_panic(expected = "tokens of HONDA/CIVIC")]
+fn a_dictionary_word_splits_no_other_word_in_analyzer_2() {
+    check_dictionary_boundaries(true);
+}
+
+fn check_markup(has_version_2_numbers: bool) {
+    let options = TokenizerOptions { has_version_2_numbers, ..Default::default() };
+    for (text, expected) in [
+        ("Driver&#x27;s M8&times;30 &frac12; &Oslash;12 &#128512;", "driver s m+8 30 12"),
+        ("<section>Ceramic</section> <del>old</del> pad", "ceramic|old pad"),
+        ("male&female; piston&ring; R&D; x", "male_female|piston_ring|r_d|x"),
+    ] {
+        assert_eq!(render_tokens(&Tokenizer::new(&options), text), expected, "tokens of {text}");
+    }
+}
+
+#[test]
+fn tags_and_entities_are_separators() {
+    check_markup(false);
+}
+
+/// A known issue: see `journal/bug-markup-is-indexed.md`.
+#[test]
+#[should_panic(expected = "tokens of Driver")]
+fn tags_and_entities_are_separators_in_analyzer_2() {
+    check_markup(true);
 }

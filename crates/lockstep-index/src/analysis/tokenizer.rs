@@ -12,6 +12,7 @@ use itertools::Itertools;
 use unicode_normalization::char::is_combining_mark;
 
 use super::folding::{is_unspaced, normalize_text, push_folded};
+use super::markup::{is_block_tag, is_entity, is_inline_tag};
 use super::numbers::{NumberForm, ends_with_whole_part, scan_number};
 
 /// Of a longer word or number, only this many bytes count.
@@ -21,11 +22,7 @@ pub const MAX_WORD_BYTES: usize = 250;
 const WINDOW_PADDING: &str = "________________";
 
 const MAX_TAG_BYTES: usize = 512;
-const INLINE_TAGS: &str = "a b big code em font i img mark s small span strong sub sup u";
-const BLOCK_TAGS: &str = "blockquote br center dd div dl dt h1 h2 h3 h4 h5 h6 hr li ol p pre table \
-                          tbody td th thead tr ul";
-const ENTITIES: &str =
-    "amp apos bull copy deg gt ldquo lsquo lt mdash nbsp ndash quot rdquo reg rsquo trade";
+const MAX_ENTITY_BYTES: usize = 10;
 
 /// The index settings that determine tokenization. A change requires reindexing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,7 +31,8 @@ pub struct TokenizerOptions {
     pub separator_tokens: Vec<String>,
     pub non_separator_tokens: Vec<String>,
     pub dictionary: Vec<String>,
-    /// Analyzer 2 reads a mixed number only after a space, `(`, `x` or `_`.
+    /// Analyzer 2 reads a mixed number only after a space, `(`, `x` or `_`. It also knows less
+    /// markup, and finds dictionary words inside other words.
     pub has_version_2_numbers: bool,
 }
 
@@ -242,6 +240,12 @@ impl Tokenizer {
         let mut start = 0;
         if let Some(automaton) = &self.0.patterns {
             for found in automaton.leftmost_find_iter(text) {
+                if found.value()
+                    && !self.0.has_version_2_numbers
+                    && (is_inside_token(text, found.start()) || is_inside_token(text, found.end()))
+                {
+                    continue;
+                }
                 self.tokenize_part(&text[start..found.start()], start, list);
                 list.next_gap = list.next_gap.max(Gap::Punctuation);
                 let text_start = list.normalized.len();
@@ -344,7 +348,9 @@ impl Tokenizer {
             let class = self.0.byte_classes[bytes[start] as usize];
             let separator = match class {
                 ByteClass::Separator(gap) => Some((1, gap)),
-                ByteClass::Contextual => Some(scan_separator(&text[start..])),
+                ByteClass::Contextual => {
+                    Some(scan_separator(&text[start..], self.0.has_version_2_numbers))
+                }
                 _ => None,
             };
             if let Some((separator_length, gap)) = separator {
@@ -399,6 +405,16 @@ impl Tokenizer {
     }
 }
 
+/// Whether `offset` is between two digits, or between two letters of a script that separates its
+/// words. Korean attaches particles to them.
+fn is_inside_token(text: &str, offset: usize) -> bool {
+    let (before, after) = text.split_at(offset);
+    let is_letter = |it: char| it.is_alphabetic() && !is_unspaced(it) && !matches!(it, '가'..='힣');
+    before.chars().next_back().zip(after.chars().next()).is_some_and(|(left, right)| {
+        is_letter(left) && is_letter(right) || left.is_ascii_digit() && right.is_ascii_digit()
+    })
+}
+
 /// If `window` begins with lowercase ASCII letters and then another ASCII byte, returns their number
 /// and that byte. No branch depends on the length of the word.
 #[inline]
@@ -428,28 +444,26 @@ fn find_word_end(text: &str, start: usize) -> usize {
 }
 
 /// Returns the length and the strength of the separator at the start of `text`.
-fn scan_separator(text: &str) -> (usize, Gap) {
+fn scan_separator(text: &str, is_version_2: bool) -> (usize, Gap) {
     let find_content = |terminator: u8, max_length: usize| {
         let length = text.bytes().take(max_length).position(|byte| byte == terminator)?;
         Some(&text[1..length])
     };
-    let contains_name = |names: &str, name: &str| names.split(' ').any(|other| other == name);
     match text.as_bytes() {
         [b'.' | b',', b' ', ..] => return (2, Gap::Hard),
         [b'<', b'/' | b'a'..=b'z', ..] if let Some(tag) = find_content(b'>', MAX_TAG_BYTES) => {
             let content = tag.trim_matches('/').trim_end();
             let (name, attributes) = content.split_once(' ').unwrap_or((content, "="));
-            for (names, gap) in [(INLINE_TAGS, Gap::Space), (BLOCK_TAGS, Gap::Hard)] {
-                if attributes.contains('=') && contains_name(names, name) {
-                    return (tag.len() + 2, gap);
-                }
+            let is_block = is_block_tag(name, is_version_2);
+            if attributes.contains('=') && (is_block || is_inline_tag(name, is_version_2)) {
+                return (tag.len() + 2, if is_block { Gap::Hard } else { Gap::Space });
             }
         }
-        [b'&', b'#' | b'a'..=b'z', ..] if let Some(name) = find_content(b';', 9) => {
-            let is_numeric = name.strip_prefix('#').is_some_and(|code| code.parse::<u32>().is_ok());
-            if is_numeric || contains_name(ENTITIES, name) {
-                return (name.len() + 2, Gap::Space);
-            }
+        [b'&', b'#' | b'a'..=b'z', ..]
+            if let Some(name) = find_content(b';', MAX_ENTITY_BYTES)
+                && is_entity(&text[..name.len() + 2], is_version_2) =>
+        {
+            return (name.len() + 2, Gap::Space);
         }
         _ => {}
     }
