@@ -13,7 +13,7 @@ use crate::ranking::RankedHit;
 
 /// The first round ranks this many documents for each hit, and each later round that many times
 /// as many as the one before.
-const ROUND_GROWTH: usize = 2;
+pub(crate) const ROUND_GROWTH: usize = 2;
 /// The values of this many documents load at once.
 const PREFETCH_BATCH_LENGTH: usize = 128;
 
@@ -106,6 +106,29 @@ pub(crate) fn rank_distinct<'a>(
         keep_hits(ranking, scope.hit_range.clone())
     });
     Ok(result)
+}
+
+/// Returns the first `count` matches that have none of `values` at `path` and are none of
+/// `documents`, which are pairs of a segment and an ordinal. The hits can share values.
+pub(crate) fn rank_remaining<'a>(
+    plan: &QueryPlan<'a, '_>,
+    (path, values): (&str, &[ColumnValue<'a>]),
+    documents: impl Iterator<Item = (usize, u32)>,
+    count: usize,
+) -> Result<Vec<RankedHit<'a>>, ApiError> {
+    let matches = plan.rank_documents(0..0, true)?.matches;
+    let mut candidates = Vec::from_iter(matches.iter().map(|it| it.get_documents().clone()));
+    documents.for_each(|(segment, ordinal)| candidates[segment].remove(ordinal));
+    charge_values(plan.work, values.len(), EXCLUDED_VALUE_UNITS)?;
+    Groups::new(plan.index, path, plan.work)
+        .exclude_values(values.iter().copied(), &mut candidates);
+    let (scale, count) = (WorkScale::new(plan.index), count.min(count_documents(&candidates)));
+    plan.work
+        .charge_units(scale.get_ranking_units(count) + scale.get_deferred_ranking_units(count))?;
+    let hits = plan.rank_among(&candidates, count)?.hits;
+    // A canceled filter has given a wrong result.
+    plan.work.check_cancellation()?;
+    Ok(hits)
 }
 
 /// Returns the number of distinct documents among `matches`, up to `max_count`.
@@ -206,15 +229,22 @@ impl<'a> Groups<'a> {
         for hit in hits {
             charge_values(&self.work, iterate_values(hit).count(), EXCLUDED_VALUE_UNITS)?;
         }
-        let values = hits.iter().flat_map(iterate_values);
+        self.exclude_values(hits.iter().flat_map(iterate_values), candidates);
+        hits.iter().for_each(|hit| candidates[hit.segment].remove(hit.ordinal));
+        Ok(())
+    }
+
+    fn exclude_values(
+        &self,
+        values: impl Iterator<Item = ColumnValue<'a>>,
+        candidates: &mut [Bitmap],
+    ) {
         for values in &values.chunks(EXCLUSION_BATCH_LENGTH) {
             let values = Vec::from_iter(values);
             for (field, candidates) in self.fields.iter().zip(&mut *candidates) {
                 *candidates = candidates.andnot(&field.find_documents(&values, candidates));
             }
         }
-        hits.iter().for_each(|hit| candidates[hit.segment].remove(hit.ordinal));
-        Ok(())
     }
 
     /// Counts up to `max_count` distinct documents other than `hits`, admitted in sequence order.

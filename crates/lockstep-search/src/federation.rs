@@ -11,13 +11,13 @@ use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 use serde_json::json;
 
-use crate::distinct::{RECORDED_VALUE_UNITS, charge_values};
+use crate::distinct::{RECORDED_VALUE_UNITS, ROUND_GROWTH, charge_values, rank_remaining};
 use crate::facet_paths::resolve_facet_paths;
 use crate::facets::{FacetRequest, Facets};
 use crate::federated_matches::{MatchCollector, count_facets};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
-use crate::plan::{QueryResult, QueryScope, RequestContext};
+use crate::plan::{QueryResult, QueryScope, RequestContext, plan_query};
 use crate::ranking::{RankedHit, Ranking, RuleScore};
 use crate::request::Federation;
 use crate::search::{
@@ -66,6 +66,19 @@ struct RankedQuery<'a> {
     index: &'a IndexView,
     distinct: Option<&'a str>,
     result: QueryResult<'a>,
+    /// The query shares its groups, and `result` lacks the duplicates of its own hits.
+    omits_duplicates: bool,
+    /// The query shares its groups, and may have further hits after those of `result`.
+    is_truncated: bool,
+}
+
+struct MergedHits<'a> {
+    hits: Vec<FederatedHit<'a>>,
+    /// How many documents were removed for a hit of another index.
+    removed_count: usize,
+    /// Present if only this many of `hits` are final, because a document that its query omitted may
+    /// be the next. That takes a document with several values of the distinct attribute.
+    final_count: Option<usize>,
 }
 
 struct FederatedHit<'a> {
@@ -95,7 +108,8 @@ fn execute_federation<'a>(
         (federation.distinct.is_some() && queries.len() > 1)
             || (distinct.is_some() && query_counts[&query.index_uid] > 1)
     };
-    let merges_all_hits = check_mixed_distinct(version, queries, federation, &facet_paths)?
+    let has_mixed_distinct = check_mixed_distinct(version, queries, federation, &facet_paths)?;
+    let merges_all_hits = has_mixed_distinct
         || (federation.pagination.is_numbered() && queries.iter().any(can_share_groups));
     let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
     let count_hits =
@@ -136,7 +150,19 @@ fn execute_federation<'a>(
         (collectors.entry(query.index_uid.as_str()))
             .or_insert_with(|| MatchCollector::new(index, distinct, facets, is_shared))
             .add_query(query.request.filter.as_ref(), std::mem::take(&mut result.matches));
-        results.push(RankedQuery { query, index, distinct, result });
+        let omits_duplicates = !has_mixed_distinct && can_share_groups(query);
+        let is_truncated = omits_duplicates
+            && !merges_all_hits
+            && hit_count < index.settings().pagination.max_total_hits
+            && result.ranking.as_ref().is_some_and(|it| it.hits.len() == hit_count);
+        results.push(RankedQuery {
+            query,
+            index,
+            distinct,
+            result,
+            omits_duplicates,
+            is_truncated,
+        });
     }
     check_sort_compatibility(&results)?;
 
@@ -145,7 +171,19 @@ fn execute_federation<'a>(
     let shares_groups = federation.distinct.is_some() && federation.merged_facet_limit.is_some();
     let facets = count_facets(&faceted, shares_groups, context.work)?;
     let facets = facet_paths.iter().map(|(index_uid, _)| *index_uid).zip(facets).collect();
-    let (hits, removed_count) = merge_hits(&results, federation, merged_count, context.work)?;
+    let mut merged = merge_hits(&results, federation, merged_count, context.work)?;
+    let (removed_count, is_reranked) = (merged.removed_count, merged.final_count.is_some());
+    let mut growth = 1_usize;
+    while let Some(final_count) = merged.final_count {
+        let final_hits = merged.hits.into_iter().take(final_count);
+        let final_hits = Vec::from_iter(
+            final_hits.map(|it| (it.query_position, it.hit.segment, it.hit.ordinal)),
+        );
+        growth = growth.saturating_mul(ROUND_GROWTH);
+        rerank_queries(context, &mut results, federation, &final_hits, (merged_count, growth))?;
+        merged = merge_hits(&results, federation, merged_count, context.work)?;
+    }
+    let hits = merged.hits;
     let mut total_hits = 0_usize;
     for RankedQuery { query, index, result, .. } in
         results.iter().unique_by(|it| &it.query.index_uid)
@@ -158,6 +196,8 @@ fn execute_federation<'a>(
     }
     let total_hits = if merges_all_hits {
         total_hits.min(hits.len())
+    } else if is_reranked && hits.len() < merged_count {
+        hits.len()
     } else {
         total_hits.saturating_sub(removed_count)
     };
@@ -266,15 +306,57 @@ fn check_sort_compatibility(results: &[RankedQuery<'_>]) -> Result<(), ApiError>
     Ok(())
 }
 
-/// Returns the first `count` hits, each document and each group once, and how many documents were
-/// removed for a hit of another index. Only with `federation.distinct` does a group span indexes.
+/// Gives each incomplete query its part of `final_hits`, and then `growth` times `count` matches that
+/// share no value with those. A final hit is a query position, a segment and an ordinal.
+fn rerank_queries<'a>(
+    context: &mut RequestContext<'a>,
+    results: &mut [RankedQuery<'a>],
+    federation: &Federation,
+    final_hits: &[(usize, usize, u32)],
+    (count, growth): (usize, usize),
+) -> Result<(), ApiError> {
+    let get_scope =
+        |query: &'a IndexQuery| federation.distinct.is_none().then_some(&query.index_uid);
+    let (mut values, mut documents) =
+        (HashMap::<_, Vec<_>>::new(), HashMap::<_, HashMap<_, _>>::new());
+    for &(position, segment, ordinal) in final_hits {
+        let RankedQuery { query, index, distinct: Some(path), .. } = results[position] else {
+            continue;
+        };
+        let field = FieldView::new(&index.segments()[segment], path);
+        values.entry(get_scope(query)).or_default().extend(field.iterate_values(ordinal));
+        documents.entry(&query.index_uid).or_default().insert((segment, ordinal), position);
+    }
+    for (position, ranked) in results.iter_mut().enumerate() {
+        let RankedQuery { query, index, distinct, omits_duplicates, is_truncated, .. } = *ranked;
+        let ranking = ranked.result.ranking.as_mut().filter(|_| omits_duplicates || is_truncated);
+        let Some((path, ranking)) = distinct.zip(ranking) else { continue };
+        let values = values.entry(get_scope(query)).or_default();
+        let documents = documents.entry(&query.index_uid).or_default();
+        let count = count.min(index.settings().pagination.max_total_hits).saturating_mul(growth);
+        let scope =
+            QueryScope { hit_range: 0..0, needs_exact_total: false, facets: None, distinct: None };
+        let hits = plan_query(context, index, &query.request, &scope)
+            .and_then(|plan| {
+                rank_remaining(&plan, (path, values), documents.keys().copied(), count)
+            })
+            .map_err(|error| add_query_context(error, position))?;
+        (ranked.omits_duplicates, ranked.is_truncated) = (false, hits.len() == count);
+        ranking.hits.retain(|hit| documents.get(&(hit.segment, hit.ordinal)) == Some(&position));
+        ranking.hits.extend(hits);
+    }
+    Ok(())
+}
+
+/// Returns the first `count` hits, each document and each group once. Only with
+/// `federation.distinct` does a group span indexes. A query gives at most `maxTotalHits` hits.
 /// Numbered pages have at most `maxTotalHits` hits of each index, as their total has.
 fn merge_hits<'a>(
     results: &'a [RankedQuery<'_>],
     federation: &Federation,
     count: usize,
     work: &WorkContext,
-) -> Result<(Vec<FederatedHit<'a>>, usize), WorkError> {
+) -> Result<MergedHits<'a>, WorkError> {
     let lists = results.iter().enumerate().filter_map(|(query_position, ranked)| {
         let (weight, ranking) =
             (ranked.query.weight.unwrap_or(1.0), ranked.result.ranking.as_ref()?);
@@ -290,45 +372,56 @@ fn merge_hits<'a>(
     let (mut seen_documents, mut seen_values, mut removed_count) =
         (HashSet::new(), HashMap::new(), 0);
     let (shares_groups, mut hit_counts) = (federation.distinct.is_some(), HashMap::new());
-    let mut kept_documents = HashSet::new();
-    let keep_first_occurrence = |federated: FederatedHit<'a>| {
-        let RankedQuery { query, index, distinct, .. } = &results[federated.query_position];
+    let (mut kept_documents, mut query_hit_counts) = (HashSet::new(), vec![0; results.len()]);
+    let (mut hits, mut final_count) = (Vec::new(), None);
+    let mut merged = lists.kmerge_by(|left, right| left.compare_rank(right).is_lt());
+    let mut follows_truncation = false;
+    while hits.len() < count {
+        if follows_truncation {
+            final_count.get_or_insert(hits.len());
+        }
+        let Some(federated) = merged.next() else { break };
+        let ranked @ RankedQuery { query, index, distinct, .. } =
+            &results[federated.query_position];
         let RankedHit { segment, ordinal, .. } = *federated.hit;
-        let hit_count = hit_counts.entry(&query.index_uid).or_insert(0);
-        let is_index_full = federation.pagination.is_numbered()
-            && *hit_count >= index.settings().pagination.max_total_hits;
+        let hit_count = if federation.pagination.is_numbered() {
+            hit_counts.entry(&query.index_uid).or_insert(0)
+        } else {
+            &mut query_hit_counts[federated.query_position]
+        };
+        if *hit_count >= index.settings().pagination.max_total_hits {
+            continue;
+        }
+        follows_truncation = ranked.is_truncated
+            && federated.ranking.hits.last().is_some_and(|it| std::ptr::eq(it, federated.hit));
         // A document that one query's group omits can still be a hit of a query with other groups.
         let document = (&query.index_uid, segment, ordinal);
-        if is_index_full
-            || kept_documents.contains(&document)
-            || !seen_documents.insert((document, *distinct))
-        {
-            return None;
+        if kept_documents.contains(&document) || !seen_documents.insert((document, *distinct)) {
+            continue;
         }
-        let Some(path) = *distinct else {
-            kept_documents.insert(document);
-            *hit_count += 1;
-            return Some(Ok(federated));
-        };
-        let field = FieldView::new(&index.segments()[segment], path);
-        let scope = (!shares_groups).then_some((&query.index_uid, path));
-        let values =
-            Vec::from_iter(field.iterate_values(ordinal).map(|it| (scope, it.get_identity())));
-        if let Err(error) = charge_values(work, values.len(), RECORDED_VALUE_UNITS) {
-            return Some(Err(error));
+        if let Some(path) = *distinct {
+            let field = FieldView::new(&index.segments()[segment], path);
+            let scope = (!shares_groups).then_some((&query.index_uid, path));
+            let values =
+                Vec::from_iter(field.iterate_values(ordinal).map(|it| (scope, it.get_identity())));
+            charge_values(work, values.len(), RECORDED_VALUE_UNITS)?;
+            if let Some(&index_uid) = values.iter().find_map(|value| seen_values.get(value)) {
+                removed_count += usize::from(index_uid != &query.index_uid);
+                if ranked.omits_duplicates
+                    && values.len() > 1
+                    && !values.iter().all(|value| seen_values.contains_key(value))
+                {
+                    final_count.get_or_insert(hits.len());
+                }
+                continue;
+            }
+            seen_values.extend(values.into_iter().map(|value| (value, &query.index_uid)));
         }
-        if let Some(&index_uid) = values.iter().find_map(|value| seen_values.get(value)) {
-            removed_count += usize::from(index_uid != &query.index_uid);
-            return None;
-        }
-        seen_values.extend(values.into_iter().map(|value| (value, &query.index_uid)));
         kept_documents.insert(document);
         *hit_count += 1;
-        Some(Ok(federated))
-    };
-    let merged = lists.kmerge_by(|left, right| left.compare_rank(right).is_lt());
-    let hits = merged.filter_map(keep_first_occurrence).take(count).try_collect()?;
-    Ok((hits, removed_count))
+        hits.push(federated);
+    }
+    Ok(MergedHits { hits, removed_count, final_count })
 }
 
 impl FederatedHit<'_> {

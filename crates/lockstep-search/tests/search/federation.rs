@@ -1,6 +1,7 @@
 //! Multi-search with and without federation.
 
-use serde_json::json;
+use lockstep_bench::workload::Random;
+use serde_json::{Value, json};
 
 use crate::client::get_ids;
 use crate::harness::TestEngine;
@@ -244,4 +245,105 @@ fn queries_with_different_distinct_attributes_have_an_exact_total_and_no_facets(
             queries.reverse();
         }
     }
+}
+
+/// Creates `parts` with all `documents`, and `north` and `south` with those of that `site`.
+fn create_site_engine(documents: Value, max_total_hits: usize) -> TestEngine {
+    let settings = json!({"filterableAttributes": ["oem", "site"], "sortableAttributes": ["id"],
+        "pagination": {"maxTotalHits": max_total_hits}});
+    let engine = TestEngine::with_index(settings.clone(), documents.clone());
+    for site in ["north", "south"] {
+        let documents = documents.as_array().unwrap().iter().filter(|it| it["site"] == site);
+        engine.add_index(site, settings.clone(), documents.cloned().collect());
+    }
+    engine
+}
+
+/// `north` has document 0, which has `north_values`. `south` has one for each of `south_values`.
+fn create_site_documents(north_values: &[u32], south_values: &[&[u32]]) -> Value {
+    let south = south_values.iter().map(|&values| ("south", values));
+    let rows = [("north", north_values)].into_iter().chain(south).enumerate();
+    rows.map(|(id, (site, values))| json!({"id": id, "site": site, "oem": values})).collect()
+}
+
+fn federate_sites(engine: &TestEngine, mut federation: Value) -> Vec<u64> {
+    federation["distinct"] = json!("oem");
+    let queries = ["north", "south"].map(|it| json!({"indexUid": it, "sort": ["id:asc"]}));
+    let response = engine.run_multi_search(json!({"federation": federation, "queries": queries}));
+    get_ids(&response.unwrap()["hits"])
+}
+
+#[test]
+fn a_removed_hit_removes_no_other_document_of_its_query() {
+    let documents = create_site_documents(&[1], &[&[1, 2], &[2], &[3], &[4]]);
+    for (max_total_hits, expected) in [(1000, &[0, 2, 3, 4][..]), (2, &[0, 2, 3])] {
+        let engine = create_site_engine(documents.clone(), max_total_hits);
+        assert_eq!(federate_sites(&engine, json!({})), expected);
+        assert_eq!(federate_sites(&engine, json!({"page": 1})), expected);
+    }
+}
+
+#[test]
+fn a_hit_that_removes_several_hits_shortens_no_page() {
+    let engine = create_site_engine(create_site_documents(&[1, 2], &[&[1], &[2], &[3]]), 1000);
+    assert_eq!(federate_sites(&engine, json!({"limit": 2})), [0, 3]);
+}
+
+#[test]
+fn federated_distinct_on_arrays_equals_that_of_one_query() {
+    for seed in 0..24 {
+        let mut random = Random::from_key(&[seed]);
+        let value_count = random.choose_item(&[6, 40, 400]);
+        let documents = (0..300).map(|id| {
+            // Values that grow with the id give long runs of duplicates, and so several rounds.
+            let first_value = seed % 2 * id / 20;
+            let values = (0..seed % 3 + random.sample_below(3))
+                .map(|_| first_value + random.sample_below(value_count));
+            json!({"id": id, "name": "pad", "oem": Vec::from_iter(values),
+                "site": random.choose_item(&["north", "south"])})
+        });
+        let engine = create_site_engine(documents.collect(), 1000);
+        let text = random.choose_item(&["", "pad"]);
+        let by_index =
+            ["north", "south"].map(|it| json!({"indexUid": it, "q": text, "sort": ["id:asc"]}));
+        let by_filter = ["site = north", "site = south", "oem < 20"].map(|it| {
+            json!({"indexUid": "parts", "q": text, "sort": ["id:asc"], "filter": it, "distinct": "oem"})
+        });
+        for pagination in [
+            json!({"limit": 0}),
+            json!({"limit": 2}),
+            json!({"offset": 2, "limit": 4}),
+            json!({"limit": 50}),
+            json!({"page": 1, "hitsPerPage": 300}),
+            json!({"page": 2, "hitsPerPage": 3}),
+        ] {
+            let mut federation = pagination.clone();
+            federation["distinct"] = json!("oem");
+            let mut search = federation.clone();
+            (search["q"], search["sort"]) = (json!(text), json!(["id:asc"]));
+            let expected = engine.run_search(search).unwrap();
+            for body in [
+                json!({"federation": federation, "queries": by_index}),
+                json!({"federation": pagination, "queries": by_filter}),
+            ] {
+                let actual = engine.run_multi_search(body.clone()).unwrap();
+                assert_eq!(
+                    (get_ids(&actual["hits"]), &actual["totalHits"]),
+                    (get_ids(&expected["hits"]), &expected["totalHits"]),
+                    "seed {seed}: {body}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "document 2 shares no value with a hit")]
+fn a_removed_hit_removes_no_document_beside_a_query_with_another_distinct() {
+    let engine = create_site_engine(create_site_documents(&[1], &[&[1, 2], &[2]]), 1000);
+    let queries = [("north", Some("oem")), ("south", Some("oem")), ("west", None)].map(|(site, distinct)| {
+        json!({"indexUid": "parts", "filter": format!("site = {site}"), "distinct": distinct})
+    });
+    let response = engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
+    assert_eq!(get_ids(&response["hits"]), [0, 2], "document 2 shares no value with a hit");
 }
