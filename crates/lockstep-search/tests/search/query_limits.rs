@@ -51,3 +51,26 @@ fn a_truncated_part_number_degrades_the_answer_only_if_it_matches() {
         assert_eq!(run_query(&engine, &query), (vec![1], false), "{query}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the negation removes only the matches of the phrase")]
+fn a_negated_phrase_with_a_hard_separator_removes_only_its_matches() {
+    let names = ["Screw No. 5", "Screw No. 8", "Screw 5 mm"];
+    let documents = names.iter().zip(0..).map(|(name, id)| json!({"id": id, "name": name}));
+    let engine = TestEngine::with_index(json!({}), documents.collect());
+    assert_eq!(run_query(&engine, r#"screw "No. 5""#).0, [0]);
+    let (ids, _) = run_query(&engine, r#"screw -"No. 5""#);
+    assert_eq!(ids, [1, 2], "the negation removes only the matches of the phrase");
+}
+
+#[test]
+#[should_panic(expected = "a part number matches from a letter/digit boundary")]
+fn the_end_of_a_part_number_matches_with_a_non_separator() {
+    let engine = TestEngine::with_index(
+        json!({"nonSeparatorTokens": ["-"], "partNumberAttributes": ["sku"]}),
+        json!([{"id": 1, "sku": "284F6130-A"}]),
+    );
+    assert_eq!(run_query(&engine, "284F6130-A").0, [1]);
+    let (ids, _) = run_query(&engine, "F6130-A");
+    assert_eq!(ids, [1], "a part number matches from a letter/digit boundary");
+}
