@@ -3,6 +3,9 @@
 //! The canonical form of a code has only letters and digits, and no zeros at the start of a run of
 //! digits. A part number also has a *partial key* for each separator or letter/digit boundary: the
 //! canonical form from there to the end. `KLT.0412-30` has the keys `klt41230` and `41230`.
+//!
+//! A canonical form that lacks zeros is no reliable prefix: that of `A02` starts that of `A20`. So each
+//! such key has a *literal key* beside it, which keeps the zeros.
 
 use twox_hash::XxHash3_64;
 
@@ -20,6 +23,24 @@ pub struct CodeRules {
     /// A value with at most one space may have `MAX_COMPACT_CODE_TOKEN_COUNT` tokens, and a value
     /// may have decimals if [`has_dotted_groups`] holds.
     pub allows_long_codes: bool,
+}
+
+impl CodeRules {
+    /// Whether values have literal keys and the pair keys of codes, and mixed numbers are split only at
+    /// a space. The analyzer that pads partial keys introduced these rules.
+    pub(super) fn has_literal_terms(self) -> bool {
+        self.pads_partial_keys
+    }
+
+    /// Like [`visit_code_keys`], but also visits the literal keys, for which the last argument is true.
+    pub fn visit_all_keys(
+        self,
+        tokens: &TokenList,
+        key: &mut String,
+        visit: impl FnMut(&mut String, usize, bool, bool),
+    ) {
+        visit_keys(tokens, self, key, visit)
+    }
 }
 
 /// Shorter parts and prefixes of a part number match too many values to be useful.
@@ -69,14 +90,18 @@ fn is_alphanumeric(character: char) -> bool {
 }
 
 /// Writes the first letters and digits of `pieces` with their zeros, up to the first that makes their
-/// canonical form long enough to be a prefix. Returns whether that form lacks any of them. A query such
+/// canonical form `max_key_bytes` long. Returns whether that form lacks any of them. A query such
 /// as `0011` finds its part numbers through this head.
-pub fn write_literal_head<'a>(pieces: impl Iterator<Item = &'a str>, output: &mut String) -> bool {
+pub fn write_literal_head<'a>(
+    pieces: impl Iterator<Item = &'a str>,
+    max_key_bytes: usize,
+    output: &mut String,
+) -> bool {
     let (mut is_inside_number, mut key_bytes) = (false, 0);
     let characters = pieces.flat_map(str::chars).filter(|character| character.is_alphanumeric());
     output.clear();
     for character in characters.take(MAX_KEY_CHARACTERS) {
-        if key_bytes >= MIN_PARTIAL_KEY_BYTES {
+        if key_bytes >= max_key_bytes {
             break;
         }
         output.push(character);
@@ -175,6 +200,19 @@ pub fn visit_code_keys(
     key: &mut String,
     mut visit: impl FnMut(&mut String, usize, bool),
 ) {
+    visit_keys(tokens, rules, key, |key, index, is_whole, is_literal| {
+        if !is_literal {
+            visit(key, index, is_whole);
+        }
+    });
+}
+
+fn visit_keys(
+    tokens: &TokenList,
+    rules: CodeRules,
+    key: &mut String,
+    mut visit: impl FnMut(&mut String, usize, bool, bool),
+) {
     let is_part_number = rules.is_part_number;
     let is_named = rules.has_part_number_name && is_named_code(tokens.iter());
     if !is_part_number && !is_named && !is_code_value(tokens, rules) {
@@ -193,7 +231,7 @@ pub fn visit_code_keys(
             canonicalize_code(pieces.clone(), key);
             let is_whole = index == 0 && start == 0;
             if !is_whole && rules.pads_partial_keys {
-                pad_partial_key(pieces, key);
+                pad_partial_key(pieces.clone(), key);
             }
             let min_length = match (is_part_number, is_whole) {
                 (true, true) => 1,
@@ -201,8 +239,16 @@ pub fn visit_code_keys(
                 (false, _) if is_named => 1,
                 (false, _) => MIN_CODE_KEY_BYTES,
             };
-            if key.len() >= min_length && (is_part_number || is_whole) {
-                visit(key, index, is_whole);
+            let has_key = key.len() >= min_length && (is_part_number || is_whole);
+            if has_key {
+                visit(key, index, is_whole, false);
+            }
+            if rules.has_literal_terms()
+                && (has_key || is_part_number)
+                && write_literal_head(pieces, usize::MAX, key)
+                && key.len() >= MIN_PARTIAL_KEY_BYTES
+            {
+                visit(key, index, is_whole, true);
             }
         }
     }

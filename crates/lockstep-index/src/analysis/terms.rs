@@ -6,7 +6,7 @@
 use twox_hash::XxHash3_64;
 
 use super::codes::{
-    CODE_END, CodeRules, is_code_token, visit_code_keys, write_hash, write_literal_head,
+    CODE_END, CodeRules, MIN_PARTIAL_KEY_BYTES, is_code_token, write_hash, write_literal_head,
     write_spelling_hash,
 };
 use super::language::push_inflection_free;
@@ -35,7 +35,7 @@ pub enum Namespace {
     /// A hash of a whole title.
     Titles,
     /// The key of a whole part number or code, [`CODE_END`], and for a part number its spelling.
-    /// Also the literal head of a part number that begins with zeros.
+    /// Also its literal key, and the literal head of a part number that begins with zeros.
     Codes,
     /// The partial keys of part numbers.
     PartialCodes,
@@ -93,6 +93,28 @@ pub fn write_pair_key(left: &str, right: &str, key: &mut String) {
     push_inflection_free(&right[..right.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)], key);
 }
 
+impl TokenList {
+    /// If token `index` has a few letters and a number follows it, replaces `key` with their term of
+    /// [`Namespace::Pairs`]. Unlike the pairs for ranking, it keeps minor words and inflections.
+    #[inline]
+    pub fn write_code_pair_key(&self, index: usize, key: &mut String) -> bool {
+        let Some((letters, number)) = self.get(index).zip(self.get(index + 1)) else {
+            return false;
+        };
+        let is_code = letters.kind == TokenKind::Word
+            && is_code_token(letters)
+            && number.kind == TokenKind::Number
+            && number.gap != Gap::Hard;
+        if is_code {
+            key.clear();
+            key.push_str(letters.text);
+            key.extend([PAIR_SEPARATOR, CODE_END]);
+            key.push_str(&number.text[..number.text.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)]);
+        }
+        is_code
+    }
+}
+
 pub fn write_title_key<'a>(words: impl Iterator<Item = &'a str>, key: &mut String) {
     let start = key.len();
     words.for_each(|word| key.extend([word, " "]));
@@ -118,12 +140,14 @@ fn is_integer(token: Token<'_>) -> bool {
 }
 
 /// Calls `visit` with each variant of token `index` of `text`, and the number of tokens it stands for.
+/// Without `splits_all_mixed_numbers`, `2-1/2` and `2½` have none.
 #[inline]
 pub fn visit_variants(
     text: &str,
     tokens: &TokenList,
     index: usize,
     languages: &[Language],
+    splits_all_mixed_numbers: bool,
     mut visit: impl FnMut(&str, usize),
 ) {
     let Some(token) = tokens.get(index) else { return };
@@ -150,7 +174,11 @@ pub fn visit_variants(
         // `2 1/2` and `8,10` may also be two numbers.
         TokenKind::Number => {
             let separator = if original.contains(',') { '.' } else { '-' };
-            if let Some((left, right)) = token.text.split_once(separator) {
+            if let Some((left, right)) = token.text.split_once(separator)
+                && (separator == '.'
+                    || splits_all_mixed_numbers
+                    || original.contains(char::is_whitespace))
+            {
                 [left, right]
                     .into_iter()
                     .filter(|part| !part.is_empty())
@@ -184,6 +212,7 @@ pub(crate) fn visit_terms(
     mut visit: impl FnMut(Namespace, &str, u32),
 ) -> u32 {
     let (mut position, mut previous) = (first_position, None);
+    let has_literal_terms = code_rules.has_literal_terms();
     for (index, token) in tokens.iter().enumerate() {
         position += if index == 0 { 0 } else { token.position_increment };
         if kind == ValueKind::PartNumber {
@@ -196,9 +225,16 @@ pub(crate) fn visit_terms(
             visit(Namespace::Words, token.text, position);
         }
         if token.kind == TokenKind::Number || !languages.is_empty() {
-            visit_variants(text, tokens, index, languages, |variant, _| {
+            visit_variants(text, tokens, index, languages, !has_literal_terms, |variant, _| {
                 visit(Namespace::Variants, variant, 0)
             });
+        }
+        if has_literal_terms
+            && token.kind == TokenKind::Number
+            && index > 0
+            && tokens.write_code_pair_key(index - 1, key)
+        {
+            visit(Namespace::Pairs, key, 0);
         }
         previous = previous.filter(|_| token.gap != Gap::Hard);
         if is_counted(tokens, index, token)
@@ -216,16 +252,18 @@ pub(crate) fn visit_terms(
         visit(Namespace::Titles, key, 0);
     }
     if kind == ValueKind::PartNumber
-        && write_literal_head(tokens.iter().map(|token| token.text), key)
+        && write_literal_head(tokens.iter().map(|token| token.text), MIN_PARTIAL_KEY_BYTES, key)
     {
         visit(Namespace::Codes, key, 0);
     }
     if kind != ValueKind::Scalar
         && let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back())
     {
-        visit_code_keys(tokens, code_rules, key, |key, _, is_whole| {
+        code_rules.visit_all_keys(tokens, key, |key, _, is_whole, is_literal| {
             if !is_whole {
                 return visit(Namespace::PartialCodes, key, 0);
+            } else if is_literal {
+                return visit(Namespace::Codes, key, 0);
             }
             key.push(CODE_END);
             if kind == ValueKind::PartNumber {

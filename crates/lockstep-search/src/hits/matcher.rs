@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 
 use lockstep_index::IndexView;
 use lockstep_index::analysis::{
-    AttributeRole, Gap, Language, MAX_WORD_BYTES, Namespace, TokenKind, TokenList, visit_variants,
-    write_pair_key,
+    AttributeRole, CODE_END, Gap, Language, MAX_WORD_BYTES, Namespace, TokenKind, TokenList,
+    visit_variants, write_pair_key,
 };
 use lockstep_index::text::TypoAutomaton;
 use lockstep_types::{WorkContext, WorkError};
@@ -264,6 +264,12 @@ impl<'a> Matcher<'a> {
             }
             Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
                 let second = &key[key.bytes().position(|byte| byte == b' ')? + 1..];
+                if let Some(number) = second.strip_prefix(CODE_END) {
+                    let next = get_next()?;
+                    return (self.tokens.write_code_pair_key(index, buffer)
+                        && is_match(buffer, key, *is_prefix))
+                    .then(|| find_prefix_end(text, next, number, buffer));
+                }
                 let next =
                     get_next().filter(|it| it.text.bytes().next() == second.bytes().next())?;
                 buffer.clear();
@@ -278,6 +284,7 @@ impl<'a> Matcher<'a> {
                     &self.tokens,
                     index,
                     &attribute.languages,
+                    self.index.analyzer_version() < 3,
                     |variant, token_count| {
                         if is_match(variant, term, *is_prefix) {
                             end = self.tokens.get(index + token_count - 1).map(|last| last.end);

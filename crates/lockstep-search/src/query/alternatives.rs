@@ -199,10 +199,16 @@ impl Builder<'_> {
     /// A code matches its letters directly before its number, with or without a separator.
     fn add_code(&mut self, index: usize) {
         let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
-        let key = create_pair_key(
-            self.text.get_word(term.first_token),
-            self.text.get_word(term.last_token),
-        );
+        let (text, mut key) = (self.text, String::new());
+        if text.options.analyzer_version < 3
+            || !text.tokens.write_code_pair_key(term.first_token, &mut key)
+        {
+            write_pair_key(
+                text.get_word(term.first_token),
+                text.get_word(term.last_token),
+                &mut key,
+            );
+        }
         self.query.number_terms |= coverage.terms;
         self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, &key, false);
         if term.is_prefix {

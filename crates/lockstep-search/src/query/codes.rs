@@ -24,6 +24,8 @@ const MAX_TRAILING_LETTERS: usize = 2;
 /// A longer ignored word at an end of the query, such as `for`, is more likely a word than a group.
 const MAX_IGNORED_GROUP_LETTERS: usize = 2;
 const MAX_PRICE_DIGITS: usize = 8;
+/// The most zeros that an unfinished run of digits may omit if it has some of its leading zeros.
+const MAX_OMITTED_ZERO_COUNT: usize = 3;
 /// From the shortest code of over 8 tokens to the longest key.
 const LONG_CODE_BYTES: RangeInclusive<usize> = 9..=48;
 /// Fewer changes from letters to digits are common to too many documents.
@@ -34,6 +36,8 @@ struct Span<'a> {
     key: String,
     /// The letters and digits as typed, if zeros leave too short a key.
     literal: Option<String>,
+    /// See [`list_literal_prefixes`]. If there are any, `key` is no prefix.
+    literal_prefixes: Vec<String>,
     /// The key as the end of a part number, if zeros leave it too short.
     padded_key: Option<String>,
     /// See [`is_named_code`]. A fraction, or a decimal among few digits, makes a query a size.
@@ -57,16 +61,30 @@ impl<'a> Span<'a> {
         canonicalize_code(tokens.clone().map(|token| token.text), &mut key);
         let mut literal = String::new();
         let has_zeros = key.len() < MIN_PARTIAL_KEY_BYTES
-            && write_literal_head(tokens.clone().map(|token| token.text), &mut literal);
+            && write_literal_head(
+                tokens.clone().map(|token| token.text),
+                MIN_PARTIAL_KEY_BYTES,
+                &mut literal,
+            );
         let padded_key = has_zeros.then(|| {
             let mut padded_key = key.clone();
             pad_partial_key(tokens.clone().map(|token| token.text), &mut padded_key);
             padded_key
         });
+        // In `OC.205.1`, the first dot shows that dots are separators.
+        let has_dot_separator = tokens.clone().tuple_windows().any(|(left, right)| {
+            left.kind == TokenKind::Word && text.text.get(left.end..right.start) == Some(".")
+        });
+        let min_digit_count = MIN_CODE_KEY_BYTES - usize::from(has_dot_separator);
+        let literal_prefixes =
+            match text.options.analyzer_version >= 3 && last + 1 == text.terms.len() {
+                true => list_literal_prefixes(tokens.clone().map(|token| token.text), &key),
+                false => Vec::new(),
+            };
         let is_size = tokens.clone().any(|token| {
             token.text.contains('/')
                 || (!is_plain(token.text)
-                    && key.bytes().filter(u8::is_ascii_digit).count() < MIN_CODE_KEY_BYTES)
+                    && key.bytes().filter(u8::is_ascii_digit).count() < min_digit_count)
         });
         let is_named_code = !key.is_empty() && !is_size && is_named_code(tokens.clone());
         let is_truncated = is_code_truncated(tokens.clone().map(|token| token.text));
@@ -76,6 +94,7 @@ impl<'a> Span<'a> {
         Self {
             key,
             literal: (has_zeros && literal.len() >= MIN_PARTIAL_KEY_BYTES).then_some(literal),
+            literal_prefixes,
             padded_key: padded_key.filter(|key| key.len() >= MIN_PARTIAL_KEY_BYTES),
             is_named_code,
             spelling: &text.text[bounds.unwrap_or_default()],
@@ -120,10 +139,18 @@ impl<'a> Span<'a> {
         if let Some(key) = self.padded_key.as_ref().filter(|_| has_part_numbers) {
             query.add_term(coverage, (PartialCode, scope), Namespace::PartialCodes, key, false);
         }
+        for prefix in self.literal_prefixes.iter().filter(|_| self.is_unfinished) {
+            query.add_term(coverage, (CodePrefix, scope), Namespace::Codes, prefix, true);
+            if has_part_numbers {
+                let class = (PartialCodePrefix, scope);
+                query.add_term(coverage, class, Namespace::PartialCodes, prefix, true);
+            }
+        }
         if self.key.len() < MIN_PARTIAL_KEY_BYTES {
             return;
         }
-        if self.is_unfinished {
+        let is_prefix = self.is_unfinished && self.literal_prefixes.is_empty();
+        if is_prefix {
             query.add_term(coverage, (CodePrefix, scope), Namespace::Codes, &self.key, true);
         }
         if has_part_numbers {
@@ -134,7 +161,7 @@ impl<'a> Span<'a> {
                 &self.key,
                 false,
             );
-            if self.is_unfinished {
+            if is_prefix {
                 query.add_term(
                     coverage,
                     (PartialCodePrefix, scope),
@@ -144,6 +171,33 @@ impl<'a> Span<'a> {
                 );
             }
         }
+    }
+}
+
+/// Lists the prefixes of keys that stand for `pieces`, if their `key` is no reliable prefix without
+/// its zeros: it is too short, it lacks a whole run of digits as in `R0A`, or it ends as `A02` does.
+fn list_literal_prefixes<'a>(pieces: impl Iterator<Item = &'a str>, key: &str) -> Vec<String> {
+    let mut literal = String::new();
+    if !write_literal_head(pieces, usize::MAX, &mut literal)
+        || literal.len() < MIN_PARTIAL_KEY_BYTES
+    {
+        return Vec::new();
+    }
+    let head = literal.trim_end_matches(|character: char| character.is_ascii_digit());
+    let last_run = &literal[head.len()..];
+    let mut runs = literal.split(|character: char| !character.is_ascii_digit());
+    if key.len() < MIN_PARTIAL_KEY_BYTES
+        || runs.any(|run| !run.is_empty() && run.bytes().all(|digit| digit == b'0'))
+    {
+        vec![literal]
+    } else if last_run.starts_with('0') {
+        (0..=MAX_OMITTED_ZERO_COUNT)
+            .map(|count| [head, &"0".repeat(count), last_run].concat())
+            // Before a letter the run is complete, so its zeros do not count.
+            .chain(('a'..='z').map(|letter| format!("{key}{letter}")))
+            .collect()
+    } else {
+        Vec::new()
     }
 }
 
@@ -307,7 +361,7 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
                 let scope = if is_code { Scope::All } else { Scope::PartNumbers };
                 if is_isolated || (is_long && (has_part_numbers || is_compact)) {
                     span.add_whole_keys(scope, has_part_numbers, query);
-                } else if has_part_numbers && has_number && !omits_group {
+                } else if (has_part_numbers || is_compact) && has_number && !omits_group {
                     span.coverage.neighbors = neighbors;
                     span.add_whole_keys(Scope::PartNumbers, has_part_numbers, query);
                 }

@@ -196,6 +196,7 @@ pub struct QueryOptions<'a> {
     pub languages: &'a [Language],
     /// The request has a `matchingStrategy`, so words such as `for` are terms too.
     pub has_strategy: bool,
+    pub analyzer_version: u32,
     /// Limits the words in phrases, negations and synonyms.
     pub word_budget: usize,
 }

@@ -253,3 +253,173 @@ fn a_number_with_the_form_of_a_size_matches_any_spelling_in_any_attribute() {
     let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "model": "AB-777.12"}]));
     assert_eq!(engine.search_ids(json!({"q": "AB77712"})), [1], "the joined spelling is not found");
 }
+
+fn assert_zeros_match_no_other_digit(engine_version: u32) {
+    for settings in [json!({}), json!({"partNumberAttributes": ["sku"]})] {
+        for (number, other) in [
+            ("45022-S5A-J00", "45022-S5A-J50"),
+            ("45022-S5A-J00", "45022-S5A-J01"),
+            ("45022-S5A-J00", "45022-S5A-JA1"),
+            ("6ES7214-1AG40-2XB0", "6ES7214-1AG40-2XB8"),
+            ("15400-PLM-A02", "15400-PLM-A20"),
+            ("17220-R0A-A1", "17220-RAA-10"),
+        ] {
+            let documents = json!([
+                {"id": 901, "sku": other},
+                {"id": 902, "sku": format!("{number}-K")},
+                {"id": 903, "sku": number},
+            ]);
+            let engine =
+                TestEngine::with_engine_version(engine_version, settings.clone(), documents);
+            assert_eq!(
+                engine.search_ids(json!({"q": number})),
+                [903, 902],
+                "other parts match {number}"
+            );
+            engine.delete_documents(crate::client::INDEX_UID, "[902, 903]".to_owned());
+            assert!(engine.search_ids(json!({"q": number})).is_empty(), "{number}");
+        }
+    }
+}
+
+#[test]
+fn zeros_match_no_other_digit() {
+    assert_zeros_match_no_other_digit(lockstep_types::ENGINE_VERSION);
+}
+
+/// A known issue: see `journal/bug-zeros-match-other-digits.md`.
+#[test]
+#[should_panic(expected = "other parts match")]
+fn zeros_match_no_other_digit_in_an_upgraded_index() {
+    assert_zeros_match_no_other_digit(2);
+}
+
+/// A known issue: see `journal/bug-zeros-match-other-digits.md`.
+#[test]
+#[should_panic(expected = "45022-S5A-J00")]
+fn a_run_of_zeros_distinguishes_complete_numbers() {
+    check_queries(json!({}), &["45022-S5A-J"], &[("45022-S5A-J00", &[])]);
+}
+
+#[test]
+fn each_prefix_with_zeros_matches_and_is_highlighted() {
+    for (settings, min_length) in [(json!({}), 9), (json!({"partNumberAttributes": ["sku"]}), 3)] {
+        for number in ["45022-S5A-J001", "17220-R0A-B12", "0 986 004 500", "A 000 420 12 20"] {
+            let engine =
+                TestEngine::with_index(settings.clone(), json!([{"id": 1, "sku": number}]));
+            for end in (1..number.len()).filter(|&end| !number[..end].ends_with(['-', ' '])) {
+                let query = number[..end].replace(['-', ' '], "");
+                if query.len() >= min_length {
+                    let response = engine
+                        .run_search(json!({"q": query, "attributesToHighlight": ["sku"]}))
+                        .unwrap();
+                    let expected = format!("<em>{}</em>{}", &number[..end], &number[end..]);
+                    let actual = response["hits"][0]["_formatted"]["sku"].as_str();
+                    assert_eq!(
+                        actual.map(|it| it.replace("</em>-<em>", "-")),
+                        Some(expected),
+                        "{query}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn an_inner_group_matches_with_its_zeros() {
+    check_queries(
+        json!({"partNumberAttributes": ["sku"]}),
+        &["F 026 400 374", "F 260 400", "17220-R0A-A11", "17220-RAA-A11", "004627745"],
+        &[
+            ("026", &["F 026 400 374"]),
+            ("R0A", &["17220-R0A-A11"]),
+            ("17220-R0A", &["17220-R0A-A11"]),
+            ("04627", &["004627745"]),
+            ("4627", &["004627745"]),
+        ],
+    );
+}
+
+#[test]
+fn a_number_with_zeros_or_dots_matches_under_default_settings() {
+    let documents = json!([
+        {"id": 701, "name": "Plug", "brand": "NGK", "sku": "R 009/41"},
+        {"id": 702, "name": "Filter", "sku": "OC 205/1"},
+        {"id": 703, "name": "Bolt", "sku": "M8X125"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for (query, expected) in
+        [("NGK r00941", &[701][..]), ("XK r00941", &[]), ("OC.205.1", &[702]), ("M8x1.25", &[])]
+    {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}
+
+/// A known issue: see `journal/bug-short-number-under-default-settings.md`.
+#[test]
+#[should_panic(expected = "OC 205.1")]
+fn a_query_with_the_form_of_a_size_matches_a_part_number_under_default_settings() {
+    check_queries(json!({}), &["OC 205/1"], &[("OC 205.1", &["OC 205/1"])]);
+}
+
+/// Checks that query `n` of `queries` finds name `n` of `names` and no other.
+fn assert_single_hits(engine_version: u32, names: &[&str], queries: &[&str]) {
+    let documents = (901..).zip(names).map(|(id, name)| json!({"id": id, "name": name}));
+    let engine = TestEngine::with_engine_version(engine_version, json!({}), documents.collect());
+    for (id, query) in (901..).zip(queries) {
+        assert_eq!(engine.search_ids(json!({"q": query})), [id], "wrong hits for {query}");
+    }
+}
+
+fn assert_codes_match_adjacent_tokens(engine_version: u32) {
+    let names = [
+        "Transistor TO 220",
+        "Sealing OR 12",
+        "Bolt M8",
+        "Drill HSSE8",
+        "Plate size M with 8 holes",
+        "Drill HSS8",
+    ];
+    assert_single_hits(engine_version, &names, &["to220", "or12", "m8", "hsse8"]);
+    assert_single_hits(engine_version, &names, &["to22", "or12 ", "m8 ", "hsse8 "]);
+}
+
+#[test]
+fn a_code_matches_only_its_letters_directly_before_its_number() {
+    assert_codes_match_adjacent_tokens(lockstep_types::ENGINE_VERSION);
+}
+
+/// A known issue: see `journal/bug-code-matches-ranking-pair.md`.
+#[test]
+#[should_panic(expected = "wrong hits for to220")]
+fn a_code_matches_only_its_letters_in_an_upgraded_index() {
+    assert_codes_match_adjacent_tokens(2);
+}
+
+fn assert_mixed_numbers_stay_whole(engine_version: u32) {
+    let names = ["Pipe 1/2", "Pipe 2-1/2", "Pipe 1½", "Pipe 2", "Set of 6 3/8 sockets"];
+    assert_single_hits(engine_version, &names, &["1/2", "2 1/2", "1-1/2", "2 pipe", "3/8"]);
+}
+
+#[test]
+fn a_fraction_matches_no_mixed_number() {
+    assert_mixed_numbers_stay_whole(lockstep_types::ENGINE_VERSION);
+}
+
+/// A known issue: see `journal/bug-fraction-matches-mixed-number.md`.
+#[test]
+#[should_panic(expected = "wrong hits for 1/2")]
+fn a_fraction_matches_no_mixed_number_in_an_upgraded_index() {
+    assert_mixed_numbers_stay_whole(2);
+}
+
+/// A known issue: see `journal/bug-inner-group-with-zeros.md`.
+#[test]
+#[should_panic(expected = "the group is not found")]
+fn an_inner_group_matches_with_its_zeros_in_an_upgraded_index() {
+    let (settings, documents) =
+        (json!({"partNumberAttributes": ["sku"]}), json!([{"id": 1, "sku": "F 026 400 374"}]));
+    let engine = TestEngine::with_engine_version(2, settings, documents);
+    assert_eq!(engine.search_ids(json!({"q": "026"})), [1], "the group is not found");
+}

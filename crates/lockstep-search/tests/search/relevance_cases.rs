@@ -384,3 +384,20 @@ fn an_attribute_that_moves_before_its_parent_reindexes_nothing_in_cluster_versio
         assert_eq!(engine.search_ids(json!({"q": "brake"})), expected);
     }
 }
+
+/// A known issue: see `journal/bug-length-of-excluded-title.md`.
+#[test]
+#[should_panic(expected = "the order depends on name_de")]
+fn the_length_of_an_excluded_title_orders_no_hits() {
+    let documents = json!([
+        {"id": 1, "name_de": "Bremse vorne links innen oben", "name_en": "Front brake pad set"},
+        {"id": 2, "name_de": "Bremse", "name_en": "Front brake pad set"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    let mut request = SearchRequest::from_json(br#"{"q": "brake"}"#).unwrap();
+    let mut restrictions = Restrictions::default();
+    restrictions.exclude_attributes(["name_de".to_owned()].into());
+    request.apply_restrictions(restrictions).unwrap();
+    let response = engine.run_parsed_search(&request).unwrap();
+    assert_eq!(get_ids(&response["hits"]), [1, 2], "the order depends on name_de");
+}

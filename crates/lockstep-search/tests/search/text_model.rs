@@ -196,6 +196,22 @@ impl Search<'_> {
             (is_part_number && value.0 == spelling && !key.is_empty())
                 .then_some(Kind::Code { is_respelled: false }),
         );
+        let literal_prefixes = list_literal_prefixes(&literal);
+        if allows_parts && is_prefix && (is_part_number || !whole.is_empty()) {
+            for start in 0..if is_part_number { tokens.len() } else { 1 } {
+                let end = tokens[start..].concat();
+                let kind = Kind::CodePart(if start == 0 { 1 } else { 3 }, 2);
+                kinds.extend(literal_prefixes.iter().any(|it| end.starts_with(it)).then_some(kind));
+                let rest = strip_leading_zeros(&end).strip_prefix(key).map(str::to_owned);
+                let has_whole_run = rest.is_some_and(|it| !it.is_empty() && !is_number(&it));
+                kinds.extend((literal_prefixes.len() > 1 && has_whole_run).then_some(kind));
+                // A short end with zeros also counts as padded to three characters.
+                let padded = format!("{:0>3}", strip_leading_zeros(&end));
+                let is_padded = start > 0 && end.len() >= 3 && literal_prefixes.contains(&padded);
+                kinds.extend(is_padded.then_some(kind));
+            }
+        }
+        let is_prefix = is_prefix && literal_prefixes.is_empty();
         if allows_parts && key.len() >= 3 {
             kinds.extend((is_prefix && whole.starts_with(key)).then_some(Kind::CodePart(1, 2)));
             for part in (1..tokens.len())
@@ -372,7 +388,9 @@ impl Search<'_> {
                     .all(|(term, max_length)| !is_attached(term, max_length) || has_term(term))
             };
             if ((is_isolated || is_long) && (is_code || is_named || is_declared))
-                || (is_declared && has_number && has_neighbors())
+                || ((is_declared || (is_named && terms.len() == 1))
+                    && has_number
+                    && has_neighbors())
             {
                 let allows_parts = is_isolated && is_part_number && (is_code || is_declared);
                 kinds.extend(self.match_code(

@@ -66,3 +66,18 @@ pub fn strip_leading_zeros(text: &str) -> String {
         text.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
     runs.map(|run| str::from_utf8(run).unwrap().trim_start_matches('0')).collect()
 }
+
+/// If the zeros of the unfinished code `text` count, returns the spellings with which a match starts.
+pub fn list_literal_prefixes(text: &str) -> Vec<String> {
+    let (runs, key) = (split_tokens(text), strip_leading_zeros(text));
+    match runs.split_last() {
+        _ if text.len() < 3 || key == text => Vec::new(),
+        _ if key.len() < 3 || runs.iter().any(|run| strip_leading_zeros(run).is_empty()) => {
+            vec![text.to_owned()]
+        }
+        Some((last, others)) if last.starts_with('0') => {
+            ["", "0", "00", "000"].map(|zeros| others.concat() + zeros + last).into()
+        }
+        _ => Vec::new(),
+    }
+}
