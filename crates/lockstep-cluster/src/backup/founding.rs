@@ -47,6 +47,20 @@ pub struct RestorePlan {
     /// Not yet read.
     timeline: Timeline,
     state: TaskState,
+    history_end: HistoryEnd,
+}
+
+/// The end of the old cluster's known tasks, from which the uid gap is counted.
+#[derive(Clone, Copy)]
+struct HistoryEnd {
+    unused_uid: TaskUid,
+    timestamp_micros: u64,
+}
+
+impl HistoryEnd {
+    fn from_state(state: &TaskState) -> Self {
+        Self { unused_uid: state.next_task_uid(), timestamp_micros: state.last_timestamp() }
+    }
 }
 
 impl RestorePlan {
@@ -58,6 +72,10 @@ impl RestorePlan {
         until_uid: Option<TaskUid>,
         allows_missing_keys: bool,
     ) -> Result<Self, BackupError> {
+        // Every `until_uid` counts the uid gap from the same task. Later files may be damaged.
+        let backup_end = until_uid
+            .and_then(|_| Self::new(catalog.clone(), None, true).ok())
+            .map(|plan| plan.history_end);
         let recorded_uid = catalog.read_recorded_task_uid()?;
         let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
             until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
@@ -93,7 +111,10 @@ impl RestorePlan {
             keys.retain(|key| until_uid.is_none() || key.created_at <= state.last_timestamp());
             state.replace_api_keys(keys);
         }
-        Ok(Self { catalog, timeline, state })
+        let history_end = backup_end
+            .filter(|end| end.unused_uid >= state.next_task_uid())
+            .unwrap_or_else(|| HistoryEnd::from_state(&state));
+        Ok(Self { catalog, timeline, state, history_end })
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
@@ -173,8 +194,8 @@ impl StoppedNode {
         plan: RestorePlan,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
-        let RestorePlan { catalog, mut timeline, state } = plan;
-        let next_task_uid = self.select_next_task_uid(&state)?;
+        let RestorePlan { catalog, mut timeline, state, history_end } = plan;
+        let next_task_uid = self.select_next_task_uid(&state, history_end)?;
         timeline.install_checkpoint(&*self.engine, &report_progress)?;
         let payloads = self.open_payload_store().await?;
         let Generation { manifest, last_task_uid, .. } = timeline.generation.clone();
@@ -224,7 +245,7 @@ impl StoppedNode {
         let unlisted_task_uids = position
             .filter(|position| verify_position(&state, *position) == DigestCheck::Unfinished)
             .map_or(0..0, |position| state.advance_to_checkpoint(position));
-        let next_task_uid = self.select_next_task_uid(&state)?;
+        let next_task_uid = self.select_next_task_uid(&state, HistoryEnd::from_state(&state))?;
         let payloads = self.open_payload_store().await?;
         let report = self.found_from_state(state, position, &payloads, next_task_uid).await?;
         Ok(RecoveryReport { unlisted_task_uids, ..report })
@@ -241,12 +262,14 @@ impl StoppedNode {
     }
 
     /// Also validates the configuration, before anything is changed.
-    fn select_next_task_uid(&self, state: &TaskState) -> Result<TaskUid, BackupError> {
+    fn select_next_task_uid(
+        &self,
+        state: &TaskState,
+        HistoryEnd { unused_uid, timestamp_micros }: HistoryEnd,
+    ) -> Result<TaskUid, BackupError> {
         self.config.validate().map_err(StartError::Config)?;
         self.config.check_cluster_version(state.cluster_version()).map_err(StartError::Config)?;
-        let unused_uid = state.next_task_uid();
-        let age_micros =
-            self.runtime.clock.get_wall_time_micros().saturating_sub(state.last_timestamp());
+        let age_micros = self.runtime.clock.get_wall_time_micros().saturating_sub(timestamp_micros);
         let gap = MIN_SKIPPED_UID_COUNT + age_micros / 1_000_000 * SKIPPED_UIDS_PER_SECOND;
         match self.next_task_uid.unwrap_or(unused_uid + gap) {
             uid if uid > unused_uid => Ok(uid),

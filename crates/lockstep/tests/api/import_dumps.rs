@@ -7,13 +7,17 @@ use crate::import::Shop;
 
 /// Returns a dump with the index `old`. It is not compressed, so it contains the document as text.
 fn build_dump(settings: Value) -> Result<Vec<u8>> {
+    build_dump_with_document(settings, json!({"id": "A1", "price": 98765}))
+}
+
+fn build_dump_with_document(settings: Value, document: Value) -> Result<Vec<u8>> {
     let encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
     let mut archive = tar::Builder::new(encoder);
     for (path, content) in [
         ("metadata.json", json!({"dumpVersion": "V6"})),
         ("indexes/old/metadata.json", json!({"uid": "old", "primaryKey": "id"})),
         ("indexes/old/settings.json", settings),
-        ("indexes/old/documents.jsonl", json!({"id": "A1", "price": 98765})),
+        ("indexes/old/documents.jsonl", document),
     ] {
         let (content, mut header) = (content.to_string(), tar::Header::new_gnu());
         header.set_size(content.len() as u64);
@@ -70,4 +74,14 @@ async fn a_filter_rule_keeps_its_supported_patterns() -> Result<()> {
     let settings = shop.client.get_json("/indexes/old/settings").await?;
     assert_eq!(settings["filterableAttributes"][0]["attributePatterns"], json!(["brand"]));
     Ok(())
+}
+
+/// See journal/bug-dump-document-aborts-import.md.
+#[tokio::test]
+#[should_panic(expected = "cannot import the index `old`")]
+async fn a_document_above_a_limit_does_not_abort_the_import() {
+    let shop = Shop::start().await.unwrap();
+    let nested = (0..70).fold(json!(1), |value, _| json!({"child": value}));
+    let dump = build_dump_with_document(json!({}), json!({"id": "A1", "tree": nested})).unwrap();
+    import_dump(&shop, &dump).await.unwrap();
 }

@@ -248,3 +248,26 @@ async fn recovery_on_a_joined_node_is_refused_until_the_others_use_join() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn second_restore_to_a_later_task_starts_at_a_higher_uid() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(1)).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let mut task_uids = Vec::new();
+    for delay_seconds in [0, 5] {
+        tokio::time::sleep(Duration::from_secs(delay_seconds)).await;
+        task_uids.push(client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?);
+        cluster.run_command(&["backup", &path, "--url", &client.url]).await?;
+    }
+    let mut first_uids = Vec::new();
+    for task_uid in task_uids {
+        cluster.wipe_disk(0)?;
+        // The gap grows once per second.
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let command = ["restore", &path, "--until-task", &task_uid.to_string()];
+        let output = run_on_data_directory(&cluster, 0, &command).await?;
+        first_uids.push(parse_number_after(&output, "The next task gets uid ")?);
+    }
+    assert!(first_uids[0] < first_uids[1], "{first_uids:?}");
+    Ok(())
+}
