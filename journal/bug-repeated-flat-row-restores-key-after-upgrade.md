@@ -26,3 +26,9 @@
 
 - `a_repeated_flat_row_restores_no_key_beside_a_scalar_of_version_2`: the field was flat, then an object, then flat again. 0.2.0 also restores the key; the first fix did not.
 - `a_replacement_without_the_parent_adds_a_dotted_key_below_null_of_version_2`: the new column is still lost if its row lacks the parent, and that is `null` or an array.
+
+**After the last fix.** An independent model tester showed on real processes that a later filter deletes the document
+through a key that a repeated `POST` has restored, as in 0.2.0. The fix stays, because the losses that it ends need
+shorter histories. The tester also found needless failures: a late `p.a` fails below a filter that reads it, although
+0.2.0 never stored `p` (`list_ambiguous_keys`), or although the filter matches without it. No fix has been tried. It
+judged the changed model stricter on stored keys, but weaker on failures below an old array.
