@@ -8,6 +8,6 @@
 
 **Fix.** Open, not attempted.
 
-**Test.** None.
+**Test.** `corrupt_last_archive_file_fails_no_later_backup`, expected to fail.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Open, not attempted. The code must remain the answer when all disks are full.
 
-**Test.** None.
+**Test.** `one_full_disk_gives_no_error_of_a_full_majority`, expected to fail.
 
 **Cost.** None.

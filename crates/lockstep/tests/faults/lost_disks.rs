@@ -188,3 +188,18 @@ async fn wiped_majority_founds_no_second_cluster() -> Result<()> {
     assert_eq!(cluster.get_client(0).get_json("/cluster").await?["clusterId"], Value::Null);
     Ok(())
 }
+
+/// A known issue: see `journal/bug-full-minority-disk-refuses-uploads.md`.
+#[tokio::test]
+#[should_panic(expected = "no_space_left_on_device")]
+async fn one_full_disk_gives_no_error_of_a_full_majority() {
+    let cluster = Cluster::start(create_options().with_node_count(3)).await.unwrap();
+    cluster.fill_disk(0).unwrap();
+    let parts = generate_parts(0..5000);
+    let result = cluster
+        .get_client(0)
+        .submit_task(lockstep_verify::Method::POST, DOCUMENTS_PATH, &parts)
+        .await;
+    let text = format!("{result:?}");
+    assert!(!text.contains("no_space_left_on_device"), "{text}");
+}

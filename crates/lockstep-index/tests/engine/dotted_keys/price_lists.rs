@@ -386,3 +386,13 @@ fn a_repeated_dotted_key_is_not_stored_beside_an_array_of_version_2() {
     let writes = [NORTH_UPDATE, SOUTH_UPDATE, (3, r#""q":[{"supplier":"east"}]"#)];
     assert_repeat_is_ignored(&writes, &[], SOUTH_UPDATE);
 }
+
+/// A known issue: see `journal/bug-repeated-flat-row-restores-key-after-upgrade.md`.
+#[test]
+#[should_panic(expected = "the late update fails")]
+fn a_late_dotted_key_succeeds_below_a_parent_that_version_2_never_stored() {
+    let newer_writes = [(5, r#""q":3"#), (7, SOUTH_DELETION)];
+    let engine = create_upgraded_engine(&[(1, r#""z":1"#), (3, r#""z":3"#)], &newer_writes);
+    let outcome = engine.apply_task(create_task(1, SOUTH_UPDATE.1).with_version(SOUTH_UPDATE.0));
+    assert!(outcome.error.is_none(), "the late update fails");
+}
