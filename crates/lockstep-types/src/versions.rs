@@ -6,7 +6,7 @@
 
 /// The newest cluster version that this build implements. The replicated cluster version rises to
 /// the lowest value among the members, and gates new log entries, settings and indexing behavior.
-pub const ENGINE_VERSION: u32 = 3;
+pub const ENGINE_VERSION: u32 = 4;
 
 pub const DATA_DIRECTORY: Format = Format::new("data directory", 2, 2);
 pub const PEER_PROTOCOL: Format = Format::new("peer protocol", 2, 2);

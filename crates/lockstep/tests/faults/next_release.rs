@@ -12,7 +12,7 @@ use crate::membership::verify_no_request_failed;
 
 /// The changes of the next release: a file under crates/, a text in it, and that text's replacement.
 const EDITS: [(&str, &str, &str); 10] = [
-    ("lockstep-types/src/versions.rs", "ENGINE_VERSION: u32 = 3", "ENGINE_VERSION: u32 = 4"),
+    ("lockstep-types/src/versions.rs", "ENGINE_VERSION: u32 = 4", "ENGINE_VERSION: u32 = 5"),
     // The setting `label`.
     (
         "lockstep-index/src/settings/mod.rs",
@@ -25,7 +25,7 @@ const EDITS: [(&str, &str, &str); 10] = [
         "\ndefine_settings! {",
         r#"$0 "label" => BadRequest,"#,
     ),
-    ("lockstep-index/src/settings/patch.rs", r#"("versionAttribute", 2)"#, r#"$0, ("label", 4)"#),
+    ("lockstep-index/src/settings/patch.rs", r#"("versionAttribute", 2)"#, r#"$0, ("label", 5)"#),
     // A field in every lease request.
     (
         "lockstep-cluster/src/lease/messages.rs",
@@ -34,12 +34,12 @@ const EDITS: [(&str, &str, &str); 10] = [
     ),
     ("lockstep-cluster/src/lease/holder.rs", "    LeaseRequest {\n", r#"$0 rack: "a".into(),"#),
     // An analyzer for which `+` is part of a word.
-    ("lockstep-types/src/versions.rs", r#""analyzer", 2, 3"#, r#""analyzer", 2, 4"#),
-    ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2, 3", "$0, 4"),
+    ("lockstep-types/src/versions.rs", r#""analyzer", 2, 3"#, r#""analyzer", 2, 5"#),
+    ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2, 3", "$0, 5"),
     (
         "lockstep-index/src/segment/schema.rs",
         "let tokenizer = Tokenizer::new(&options);",
-        r#"options.non_separator_tokens.extend((analyzer_version >= 4).then(|| "+".into())); $0"#,
+        r#"options.non_separator_tokens.extend((analyzer_version >= 5).then(|| "+".into())); $0"#,
     ),
 ];
 
@@ -106,12 +106,12 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     restart_node(&mut cluster, &workload, 1, &current).await?;
     let log = cluster.read_log(1)?;
     assert!(!log.contains("snapshot"), "node 1 did not open the next release's files: {log}");
-    assert_eq!(client.get_json("/cluster").await?["clusterVersion"], 3);
+    assert_eq!(client.get_json("/cluster").await?["clusterVersion"], 4);
     for node in [4, 1] {
         restart_node(&mut cluster, &workload, node, &next).await?;
     }
     let has_risen = async || {
-        ensure!(client.get_json("/cluster").await?["clusterVersion"] == 4, "the version is 3");
+        ensure!(client.get_json("/cluster").await?["clusterVersion"] == 5, "the version is 4");
         Ok(())
     };
     wait_until("the cluster version rises", has_risen).await?;
