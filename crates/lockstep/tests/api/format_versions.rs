@@ -10,16 +10,18 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, Response};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::support::*;
 
-/// Stored in each archive: the responses of the node that wrote it, by path.
-const ANSWERS_FILE_NAME: &str = "answers.json";
+/// Returns the responses of the node that wrote the fixture in `directory`, by path.
+pub fn read_answers(directory: &Path) -> Result<Map<String, Value>> {
+    Ok(serde_json::from_slice(&std::fs::read(directory.join("answers.json"))?)?)
+}
 
-fn unpack_archive(name: &str, directory: &Path) -> Result<()> {
+pub fn unpack_archive(name: &str, directory: &Path) -> Result<()> {
     std::fs::create_dir_all(directory)?;
-    let archive = format!("{}/tests/fixtures/format-1-{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut command = Command::new("tar");
     command.args(["--extract", "--gzip", "--no-same-owner", "--file", &archive]);
     ensure!(command.current_dir(directory).status()?.success(), "cannot unpack {archive}");
@@ -27,16 +29,16 @@ fn unpack_archive(name: &str, directory: &Path) -> Result<()> {
 }
 
 /// Returns a node that has not started yet, and the expected responses.
-async fn unpack_fixture(name: &str) -> Result<(Cluster, Value)> {
+async fn unpack_fixture(name: &str) -> Result<(Cluster, Map<String, Value>)> {
     let cluster = Cluster::create(create_options(1, &[])).await?;
     let directory = cluster.get_data_directory(0);
-    unpack_archive(name, directory)?;
-    let answers = serde_json::from_slice(&std::fs::read(directory.join(ANSWERS_FILE_NAME))?)?;
+    unpack_archive(&format!("format-1-{name}"), directory)?;
+    let answers = read_answers(directory)?;
     Ok((cluster, answers))
 }
 
 /// Later releases may add fields to an object.
-fn assert_contains(path: &str, actual: &Value, expected: &Value) {
+pub fn assert_contains(path: &str, actual: &Value, expected: &Value) {
     match (actual, expected) {
         (_, Value::Object(fields)) => fields.iter().for_each(|(name, value)| {
             assert_contains(&format!("{path}.{name}"), &actual[name], value)
@@ -53,10 +55,10 @@ fn assert_contains(path: &str, actual: &Value, expected: &Value) {
 }
 
 /// Compares every stored answer, writes under the current rules, and returns the resulting digest.
-async fn check_migrated_node(cluster: &mut Cluster, answers: &Value) -> Result<Value> {
+async fn check_migrated_node(cluster: &mut Cluster, answers: &Map<String, Value>) -> Result<Value> {
     cluster.verify_convergence().await?;
     let client: Client = cluster.get_client(0);
-    for (path, expected) in answers.as_object().unwrap() {
+    for (path, expected) in answers {
         assert_contains(path, &client.get_json(path).await?, expected);
     }
     let request = client.build_request(Method::POST, DOCUMENTS_PATH).header("Idempotency-Key", "k");
@@ -110,7 +112,7 @@ async fn a_migration_that_is_killed_repeatedly_completes() -> Result<()> {
 async fn a_backup_restores_whole() -> Result<()> {
     let (mut cluster, answers) = unpack_fixture("stopped").await?;
     let backup = cluster.get_scratch_directory().join("backup");
-    unpack_archive("backup", &backup)?;
+    unpack_archive("format-1-backup", &backup)?;
     let directory = cluster.get_data_directory(0).to_str().unwrap().to_owned();
     std::fs::remove_dir_all(&directory)?;
     let arguments = ["restore", backup.to_str().unwrap(), "--name", "n0", "--data-dir", &directory];

@@ -27,4 +27,5 @@ mod support;
 mod tasks;
 mod tenant_tokens;
 mod transport;
+mod upgrades;
 mod write_order;
