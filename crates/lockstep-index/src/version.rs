@@ -164,10 +164,6 @@ impl IndexView {
         Some(Self { schema: self.schema.with_settings(settings), ..self.clone() })
     }
 
-    pub fn analyzer_version(&self) -> u32 {
-        self.schema.analyzer_version
-    }
-
     pub fn tokenizer(&self) -> &Tokenizer {
         &self.schema.tokenizer
     }

@@ -187,7 +187,7 @@ pub(crate) fn get_field_name<'a>(settings: &Settings, path: &'a str) -> Cow<'a, 
         .map_or(path.into(), |it| [it, ANY_KEY_SUFFIX].concat().into())
 }
 
-/// Returns the term of `Namespace::PartialCodes` that analyzer 3 adds for a value at `path` under a key
+/// Returns the term of `Namespace::PartialCodes` for a value at `path` under a key
 /// that looks like data. It has the last characters in reverse, so the term of a suffix of `path` is a
 /// prefix of it. Returns `None` for a last digit, which most such paths have.
 pub fn create_path_suffix_term(path: &str) -> Option<CompactString> {

@@ -18,20 +18,9 @@ pub struct CodeRules {
     pub is_part_number: bool,
     /// Every short value with a digit has a key, also `13.0460-7184.2` and `TRICO-18220`.
     pub has_part_number_name: bool,
-    /// A short end of a part number with zeros has the key of [`pad_partial_key`].
-    pub pads_partial_keys: bool,
-    /// A value with at most one space may have `MAX_COMPACT_CODE_TOKEN_COUNT` tokens, and a value
-    /// may have decimals if [`has_dotted_groups`] holds.
-    pub allows_long_codes: bool,
 }
 
 impl CodeRules {
-    /// Whether values have literal keys and the pair keys of codes, and mixed numbers are split only at
-    /// a space. The analyzer that pads partial keys introduced these rules.
-    pub(super) fn has_literal_terms(self) -> bool {
-        self.pads_partial_keys
-    }
-
     /// Like [`visit_code_keys`], but also visits the literal keys, for which the last argument is true.
     pub fn visit_all_keys(
         self,
@@ -151,17 +140,16 @@ pub fn has_dotted_groups<'a>(tokens: impl Iterator<Item = Token<'a>> + Clone) ->
 
 /// Whether a value outside `partNumberAttributes` gets a key.
 #[inline]
-fn is_code_value(tokens: &TokenList, rules: CodeRules) -> bool {
+fn is_code_value(tokens: &TokenList) -> bool {
     let is_plain = |token: Token<'_>| token.text.bytes().all(|byte| byte.is_ascii_alphanumeric());
     let numbers = tokens.iter().filter(|token| token.kind == TokenKind::Number);
     let is_compact = || {
         tokens.len() <= MAX_COMPACT_CODE_TOKEN_COUNT
             && tokens.iter().skip(1).filter(|token| token.gap >= Gap::Space).count() <= 1
     };
-    (tokens.len() <= MAX_CODE_TOKEN_COUNT || rules.allows_long_codes && is_compact())
+    (tokens.len() <= MAX_CODE_TOKEN_COUNT || is_compact())
         && tokens.iter().all(is_code_token)
-        && (tokens.iter().all(is_plain)
-            || rules.allows_long_codes && has_dotted_groups(tokens.iter()))
+        && (tokens.iter().all(is_plain) || has_dotted_groups(tokens.iter()))
         && numbers.map(|token| token.text.len()).sum::<usize>() >= MIN_PARTIAL_KEY_BYTES
 }
 
@@ -215,7 +203,7 @@ fn visit_keys(
 ) {
     let is_part_number = rules.is_part_number;
     let is_named = rules.has_part_number_name && is_named_code(tokens.iter());
-    if !is_part_number && !is_named && !is_code_value(tokens, rules) {
+    if !is_part_number && !is_named && !is_code_value(tokens) {
         return;
     }
     let start_count = if is_part_number { MAX_PARTIAL_KEY_TOKEN_COUNT } else { 1 };
@@ -230,7 +218,7 @@ fn visit_keys(
             let pieces = [&token.text[start..]].into_iter().chain(rest);
             canonicalize_code(pieces.clone(), key);
             let is_whole = index == 0 && start == 0;
-            if !is_whole && rules.pads_partial_keys {
+            if !is_whole {
                 pad_partial_key(pieces.clone(), key);
             }
             let min_length = match (is_part_number, is_whole) {
@@ -243,8 +231,7 @@ fn visit_keys(
             if has_key {
                 visit(key, index, is_whole, false);
             }
-            if rules.has_literal_terms()
-                && (has_key || is_part_number)
+            if (has_key || is_part_number)
                 && write_literal_head(pieces, usize::MAX, key)
                 && key.len() >= MIN_PARTIAL_KEY_BYTES
             {

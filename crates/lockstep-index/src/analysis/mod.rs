@@ -4,7 +4,8 @@
 //! the index terms of a value from its tokens, with the help of `language` and `codes`, and
 //! `attributes` decides which part an attribute plays. Every result depends only on the text and the
 //! settings, never on other documents. A change to any of them, the libraries' Unicode tables and
-//! dictionaries included, needs a new analyzer version.
+//! dictionaries included, raises `versions::TEXT_SECTION`, so that nodes rebuild their sections.
+//! No task's result may depend on this module, because logged tasks are replayed by later releases.
 
 mod attributes;
 mod codes;

@@ -49,13 +49,12 @@ pub(super) fn scan_number(bytes: &[u8], start: usize) -> (usize, NumberForm) {
 
 /// Whether `before`, the text before a fraction, ends with the whole part of a mixed number, as in
 /// `2-1/2` and `2 1/2`. The `20` of `1/4-20 1/2` and the `8` of `M8 1/2` belong to something else.
-pub(super) fn ends_with_whole_part(before: &[u8], is_version_2: bool) -> bool {
+pub(super) fn ends_with_whole_part(before: &[u8]) -> bool {
     let [rest @ .., b'-' | b' '] = before else { return false };
     let digit_count = rest.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
     (1..=2).contains(&digit_count)
         && match rest[..rest.len() - digit_count] {
             [] | [.., b' ' | b'(' | b'x' | b'_'] => true,
-            _ if is_version_2 => false,
             [.., b'0'..=b'9', b',' | b':'] => false,
             [.., previous] => previous < b' ' || b"\"'<>[{:;,=|*~!?".contains(&previous),
         }

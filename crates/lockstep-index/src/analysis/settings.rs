@@ -15,7 +15,6 @@ impl From<&Settings> for TokenizerOptions {
             separator_tokens: to_vec(&settings.separator_tokens),
             non_separator_tokens: to_vec(&settings.non_separator_tokens),
             dictionary: to_vec(&settings.dictionary),
-            has_version_2_numbers: false,
         }
     }
 }

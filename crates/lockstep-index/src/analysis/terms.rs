@@ -140,14 +140,12 @@ fn is_integer(token: Token<'_>) -> bool {
 }
 
 /// Calls `visit` with each variant of token `index` of `text`, and the number of tokens it stands for.
-/// Without `splits_all_mixed_numbers`, `2-1/2` and `2½` have none.
 #[inline]
 pub fn visit_variants(
     text: &str,
     tokens: &TokenList,
     index: usize,
     languages: &[Language],
-    splits_all_mixed_numbers: bool,
     mut visit: impl FnMut(&str, usize),
 ) {
     let Some(token) = tokens.get(index) else { return };
@@ -175,9 +173,7 @@ pub fn visit_variants(
         TokenKind::Number => {
             let separator = if original.contains(',') { '.' } else { '-' };
             if let Some((left, right)) = token.text.split_once(separator)
-                && (separator == '.'
-                    || splits_all_mixed_numbers
-                    || original.contains(char::is_whitespace))
+                && (separator == '.' || original.contains(char::is_whitespace))
             {
                 [left, right]
                     .into_iter()
@@ -212,7 +208,6 @@ pub(crate) fn visit_terms(
     mut visit: impl FnMut(Namespace, &str, u32),
 ) -> u32 {
     let (mut position, mut previous) = (first_position, None);
-    let has_literal_terms = code_rules.has_literal_terms();
     for (index, token) in tokens.iter().enumerate() {
         position += if index == 0 { 0 } else { token.position_increment };
         if kind == ValueKind::PartNumber {
@@ -225,12 +220,11 @@ pub(crate) fn visit_terms(
             visit(Namespace::Words, token.text, position);
         }
         if token.kind == TokenKind::Number || !languages.is_empty() {
-            visit_variants(text, tokens, index, languages, !has_literal_terms, |variant, _| {
+            visit_variants(text, tokens, index, languages, |variant, _| {
                 visit(Namespace::Variants, variant, 0)
             });
         }
-        if has_literal_terms
-            && token.kind == TokenKind::Number
+        if token.kind == TokenKind::Number
             && index > 0
             && tokens.write_code_pair_key(index - 1, key)
         {

@@ -6,12 +6,8 @@ use rand::prelude::*;
 use super::*;
 use crate::Settings;
 
-const PART_NUMBER_RULES: CodeRules = CodeRules {
-    is_part_number: true,
-    has_part_number_name: false,
-    pads_partial_keys: true,
-    allows_long_codes: true,
-};
+const PART_NUMBER_RULES: CodeRules =
+    CodeRules { is_part_number: true, has_part_number_name: false };
 
 /// Joins the tokens by a character for each gap: `+` none, `_` punctuation, a space, or `|` hard.
 fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {
@@ -44,7 +40,6 @@ fn tokens_are_normalized_words_and_whole_numbers() {
 #[test]
 fn settings_change_separators_and_words() {
     let tokenizer = Tokenizer::new(&TokenizerOptions {
-        has_version_2_numbers: false,
         stop_words: vec!["The".into()],
         separator_tokens: vec!["xx".into()],
         non_separator_tokens: vec!["#".into()],
@@ -95,7 +90,6 @@ fn tokens_of_any_text_are_ordered_ranges() {
         let mut generate_list =
             || (0..round % 3).map(|_| PIECES.choose(random).unwrap().to_string()).collect();
         let options = TokenizerOptions {
-            has_version_2_numbers: false,
             stop_words: generate_list(),
             separator_tokens: generate_list(),
             non_separator_tokens: generate_list(),
@@ -212,57 +206,18 @@ fn keys_that_look_like_data_share_a_field() {
 }
 
 #[test]
-fn a_mixed_number_is_one_token_after_punctuation_since_analyzer_3() {
-    let options = TokenizerOptions { has_version_2_numbers: true, ..TokenizerOptions::default() };
+fn a_mixed_number_is_one_token_after_punctuation() {
     for prefix in ["\"", "<li>", ":", "\n", "\t", "“", "&nbsp;", ";"] {
         let text = format!("{prefix}2-1/2");
         assert_eq!(render_tokens(&Tokenizer::default(), &text), "2-1/2", "{text}");
     }
     assert_eq!(render_tokens(&Tokenizer::default(), "#8 1/2"), "8 1/2");
-    assert_eq!(render_tokens(&Tokenizer::new(&options), ":2-1/2"), "2_1/2");
 }
 
-/// Indexes of earlier releases were built with the matches of `aho_corasick`.
 #[test]
-fn dictionary_words_are_the_leftmost_longest_matches() {
-    let random = &mut StdRng::seed_from_u64(1);
-    let mut generate_text = |max_length| {
-        let length = random.random_range(1..=max_length);
-        String::from_iter((0..length).map(|_| ['a', 'b', 'c'][random.random_range(0..3)]))
-    };
-    for _ in 0..5000 {
-        let dictionary = Vec::from_iter((0..6).map(|_| generate_text(6)));
-        let mut builder = aho_corasick::AhoCorasick::builder();
-        let automaton = builder
-            .match_kind(aho_corasick::MatchKind::LeftmostLongest)
-            .build(&dictionary)
-            .unwrap();
-        let (text, mut tokens) = (generate_text(40), TokenList::default());
-        let matches = automaton.find_iter(&text).flat_map(|found| [found.start(), found.end()]);
-        let expected = [0]
-            .into_iter()
-            .chain(matches)
-            .chain([text.len()])
-            .dedup()
-            .tuple_windows()
-            .collect_vec();
-        Tokenizer::new(&TokenizerOptions {
-            dictionary,
-            has_version_2_numbers: true,
-            ..TokenizerOptions::default()
-        })
-        .tokenize(&text, &mut tokens);
-        assert_eq!(
-            tokens.iter().map(|token| (token.start, token.end)).collect_vec(),
-            expected,
-            "{text}"
-        );
-    }
-}
-
-fn check_dictionary_boundaries(has_version_2_numbers: bool) {
+fn a_dictionary_word_splits_no_other_word() {
     let dictionary = ["A/C", "AC", "4x4", "C++", "刹车"].map(String::from).into();
-    let options = TokenizerOptions { dictionary, has_version_2_numbers, ..Default::default() };
+    let options = TokenizerOptions { dictionary, ..Default::default() };
     for (text, expected) in [
         ("HONDA/CIVIC BRACKET ACURA MAC ÄAC", "honda_civic bracket acura mac aac"),
         ("A/C (A/C) AC12 4x4 14x40", "a/c a/c ac_12 4x4 14+x+40"),
@@ -273,19 +228,8 @@ fn check_dictionary_boundaries(has_version_2_numbers: bool) {
 }
 
 #[test]
-fn a_dictionary_word_splits_no_other_word() {
-    check_dictionary_boundaries(false);
-}
-
-/// A known issue: see `journal/bug-dictionary-word-splits-words.md`.
-#[test]
-#[should_panic(expected = "tokens of HONDA/CIVIC")]
-fn a_dictionary_word_splits_no_other_word_in_analyzer_2() {
-    check_dictionary_boundaries(true);
-}
-
-fn check_markup(has_version_2_numbers: bool) {
-    let options = TokenizerOptions { has_version_2_numbers, ..Default::default() };
+fn tags_and_entities_are_separators() {
+    let options = TokenizerOptions::default();
     for (text, expected) in [
         ("Driver&#x27;s M8&times;30 &frac12; &Oslash;12 &#128512;", "driver s m+8 30 12"),
         ("<section>Ceramic</section> <del>old</del> pad", "ceramic|old pad"),
@@ -293,16 +237,4 @@ fn check_markup(has_version_2_numbers: bool) {
     ] {
         assert_eq!(render_tokens(&Tokenizer::new(&options), text), expected, "tokens of {text}");
     }
-}
-
-#[test]
-fn tags_and_entities_are_separators() {
-    check_markup(false);
-}
-
-/// A known issue: see `journal/bug-markup-is-indexed.md`.
-#[test]
-#[should_panic(expected = "tokens of Driver")]
-fn tags_and_entities_are_separators_in_analyzer_2() {
-    check_markup(true);
 }

@@ -31,9 +31,6 @@ pub struct TokenizerOptions {
     pub separator_tokens: Vec<String>,
     pub non_separator_tokens: Vec<String>,
     pub dictionary: Vec<String>,
-    /// Analyzer 2 reads a mixed number only after a space, `(`, `x` or `_`. It also knows less
-    /// markup, and finds dictionary words inside other words.
-    pub has_version_2_numbers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,7 +172,6 @@ struct Rules {
     non_separators: HashSet<char>,
     /// The custom separators and dictionary words, and for each whether it is a word.
     patterns: Option<DoubleArrayAhoCorasick<bool>>,
-    has_version_2_numbers: bool,
     stop_words: HashSet<String>,
 }
 
@@ -219,15 +215,8 @@ impl Tokenizer {
                 .build_with_values(patterns)
                 .expect("the settings size limit keeps the automaton small")
         });
-        let has_version_2_numbers = options.has_version_2_numbers;
         let stop_words = options.stop_words.iter().map(|word| normalize_text(word)).collect();
-        Self(Arc::new(Rules {
-            byte_classes,
-            non_separators,
-            patterns,
-            has_version_2_numbers,
-            stop_words,
-        }))
+        Self(Arc::new(Rules { byte_classes, non_separators, patterns, stop_words }))
     }
 
     /// Replaces the content of `list` by the tokens of `text`, which is shorter than 4 GiB.
@@ -241,7 +230,6 @@ impl Tokenizer {
         if let Some(automaton) = &self.0.patterns {
             for found in automaton.leftmost_find_iter(text) {
                 if found.value()
-                    && !self.0.has_version_2_numbers
                     && (is_inside_token(text, found.start()) || is_inside_token(text, found.end()))
                 {
                     continue;
@@ -348,9 +336,7 @@ impl Tokenizer {
             let class = self.0.byte_classes[bytes[start] as usize];
             let separator = match class {
                 ByteClass::Separator(gap) => Some((1, gap)),
-                ByteClass::Contextual => {
-                    Some(scan_separator(&text[start..], self.0.has_version_2_numbers))
-                }
+                ByteClass::Contextual => Some(scan_separator(&text[start..])),
                 _ => None,
             };
             if let Some((separator_length, gap)) = separator {
@@ -371,9 +357,7 @@ impl Tokenizer {
                 Some(NumberForm::CommaDecimal(comma)) => {
                     list.normalized.replace_range(base + comma..=base + comma, ".")
                 }
-                Some(NumberForm::Fraction)
-                    if ends_with_whole_part(&bytes[..start], self.0.has_version_2_numbers) =>
-                {
+                Some(NumberForm::Fraction) if ends_with_whole_part(&bytes[..start]) => {
                     if let Some(whole) = list.tokens.pop_if(|last| last.kind == TokenKind::Number) {
                         list.normalized.replace_range(base + start - 1..base + start, "-");
                         (bounds[0], bounds[2]) = (whole.text_start as usize, whole.start as usize);
@@ -444,7 +428,7 @@ fn find_word_end(text: &str, start: usize) -> usize {
 }
 
 /// Returns the length and the strength of the separator at the start of `text`.
-fn scan_separator(text: &str, is_version_2: bool) -> (usize, Gap) {
+fn scan_separator(text: &str) -> (usize, Gap) {
     let find_content = |terminator: u8, max_length: usize| {
         let length = text.bytes().take(max_length).position(|byte| byte == terminator)?;
         Some(&text[1..length])
@@ -454,14 +438,14 @@ fn scan_separator(text: &str, is_version_2: bool) -> (usize, Gap) {
         [b'<', b'/' | b'a'..=b'z', ..] if let Some(tag) = find_content(b'>', MAX_TAG_BYTES) => {
             let content = tag.trim_matches('/').trim_end();
             let (name, attributes) = content.split_once(' ').unwrap_or((content, "="));
-            let is_block = is_block_tag(name, is_version_2);
-            if attributes.contains('=') && (is_block || is_inline_tag(name, is_version_2)) {
+            let is_block = is_block_tag(name);
+            if attributes.contains('=') && (is_block || is_inline_tag(name)) {
                 return (tag.len() + 2, if is_block { Gap::Hard } else { Gap::Space });
             }
         }
         [b'&', b'#' | b'a'..=b'z', ..]
             if let Some(name) = find_content(b';', MAX_ENTITY_BYTES)
-                && is_entity(&text[..name.len() + 2], is_version_2) =>
+                && is_entity(&text[..name.len() + 2]) =>
         {
             return (name.len() + 2, Gap::Space);
         }

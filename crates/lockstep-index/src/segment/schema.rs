@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use crate::analysis::{SynonymMap, Tokenizer, find_fallback_title};
+use crate::analysis::{SynonymMap, Tokenizer, TokenizerOptions, find_fallback_title};
 use crate::scalars::ScalarRules;
 use crate::storage::Section;
 use crate::{RankingRule, SETTING_NAMES, Settings, is_path_within, iterate_parent_paths};
@@ -43,9 +43,7 @@ impl Schema {
     }
 
     fn derive(settings: Settings, analyzer_version: u32, section: Arc<Section>) -> Arc<Self> {
-        let mut options = crate::analysis::TokenizerOptions::from(&settings);
-        options.has_version_2_numbers = analyzer_version == 2;
-        let tokenizer = Tokenizer::new(&options);
+        let tokenizer = Tokenizer::new(&TokenizerOptions::from(&settings));
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
@@ -86,7 +84,7 @@ impl Schema {
         new_value: &str,
     ) -> bool {
         let (rules, values) = (
-            ScalarRules { settings: &self.settings, primary_key, stores_paths: false },
+            ScalarRules { settings: &self.settings, primary_key },
             [old_value.unwrap_or("null"), new_value],
         );
         !(self.has_scalar_terms && rules.has_same_text(name, values)) && self.affects_text(name)
@@ -107,7 +105,7 @@ impl Schema {
                 find_fallback_title(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
-                crate::analysis::TokenizerOptions::from(settings),
+                TokenizerOptions::from(settings),
             )
         });
         left == right && self.analyzer_version == other.analyzer_version

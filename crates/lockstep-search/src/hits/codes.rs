@@ -46,8 +46,6 @@ impl CodeMatcher<'_> {
         let rules = CodeRules {
             is_part_number: role.is_part_number,
             has_part_number_name: role.names_parts,
-            pads_partial_keys: true,
-            allows_long_codes: true,
         };
         rules.visit_all_keys(tokens, buffer, |key, token, is_whole, is_literal| {
             key.extend((is_whole && !is_literal).then_some(CODE_END));

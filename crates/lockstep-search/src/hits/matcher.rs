@@ -284,7 +284,6 @@ impl<'a> Matcher<'a> {
                     &self.tokens,
                     index,
                     &attribute.languages,
-                    self.index.analyzer_version() < 3,
                     |variant, token_count| {
                         if is_match(variant, term, *is_prefix) {
                             end = self.tokens.get(index + token_count - 1).map(|last| last.end);

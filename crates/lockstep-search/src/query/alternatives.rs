@@ -200,9 +200,7 @@ impl Builder<'_> {
     fn add_code(&mut self, index: usize) {
         let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
         let (text, mut key) = (self.text, String::new());
-        if text.options.analyzer_version < 3
-            || !text.tokens.write_code_pair_key(term.first_token, &mut key)
-        {
+        if !text.tokens.write_code_pair_key(term.first_token, &mut key) {
             write_pair_key(
                 text.get_word(term.first_token),
                 text.get_word(term.last_token),

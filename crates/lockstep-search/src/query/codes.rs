@@ -9,7 +9,7 @@ use itertools::Itertools;
 use lockstep_index::analysis::{
     CODE_END, Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, TokenKind,
     canonicalize_code, has_dotted_groups, is_code_token, is_code_truncated, is_named_code,
-    pad_partial_key, write_literal_head, write_pair_key, write_spelling_hash,
+    pad_partial_key, write_literal_head, write_spelling_hash,
 };
 use smallvec::SmallVec;
 
@@ -26,10 +26,6 @@ const MAX_IGNORED_GROUP_LETTERS: usize = 2;
 const MAX_PRICE_DIGITS: usize = 8;
 /// The most zeros that an unfinished run of digits may omit if it has some of its leading zeros.
 const MAX_OMITTED_ZERO_COUNT: usize = 3;
-/// From the shortest code of over 8 tokens to the longest key.
-const LONG_CODE_BYTES: RangeInclusive<usize> = 9..=48;
-/// Fewer changes from letters to digits are common to too many documents.
-const MIN_BOUNDARY_COUNT: usize = 3;
 
 /// Consecutive terms that may be one code.
 struct Span<'a> {
@@ -76,11 +72,10 @@ impl<'a> Span<'a> {
             left.kind == TokenKind::Word && text.text.get(left.end..right.start) == Some(".")
         });
         let min_digit_count = MIN_CODE_KEY_BYTES - usize::from(has_dot_separator);
-        let literal_prefixes =
-            match text.options.analyzer_version >= 3 && last + 1 == text.terms.len() {
-                true => list_literal_prefixes(tokens.clone().map(|token| token.text), &key),
-                false => Vec::new(),
-            };
+        let literal_prefixes = match last + 1 == text.terms.len() {
+            true => list_literal_prefixes(tokens.clone().map(|token| token.text), &key),
+            false => Vec::new(),
+        };
         let is_size = tokens.clone().any(|token| {
             token.text.contains('/')
                 || (!is_plain(token.text)
@@ -237,35 +232,6 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
         query.add_term(coverage, class, Namespace::Codes, span.key, true);
     }
     Some(query)
-}
-
-pub(super) fn build_code_boundary_query(text: &QueryText<'_>) -> Option<Query> {
-    let tokens = text.tokens.iter();
-    if !text.options.settings.part_number_attributes.is_empty()
-        || !tokens.clone().all(|token| is_code_token(token) && is_plain(token.text))
-        || !LONG_CODE_BYTES.contains(&tokens.clone().map(|token| token.text.len()).sum())
-    {
-        return None;
-    }
-    let mut query = Query::default();
-    for (letters, digits) in tokens.tuple_windows() {
-        // An `x` before a number denotes a size.
-        if letters.kind != TokenKind::Word
-            || digits.kind != TokenKind::Number
-            || letters.text == "x"
-        {
-            continue;
-        }
-        let coverage = Coverage::from_span(query.term_count, query.term_count);
-        query.term_count += 1;
-        // Another spelling may have separators within the letters, and after any digit.
-        for start in 0..letters.text.len() {
-            let mut key = String::new();
-            write_pair_key(&letters.text[start..], &digits.text[..1], &mut key);
-            query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, true);
-        }
-    }
-    (query.term_count >= MIN_BOUNDARY_COUNT).then_some(query)
 }
 
 /// Adds the part numbers that equal a phrase, a negation or a synonym, or end with it.

@@ -196,7 +196,6 @@ pub struct QueryOptions<'a> {
     pub languages: &'a [Language],
     /// The request has a `matchingStrategy`, so words such as `for` are terms too.
     pub has_strategy: bool,
-    pub analyzer_version: u32,
     /// Limits the words in phrases, negations and synonyms.
     pub word_budget: usize,
 }
@@ -267,12 +266,6 @@ impl<'a> QueryText<'a> {
     /// a match of kind [`MatchKind::RespelledCode`].
     pub fn build_part_number_query(&self) -> Option<Query> {
         codes::build_part_number_query(self)
-    }
-
-    /// If the text is one long code and there are no `partNumberAttributes`, returns a query whose terms
-    /// its other spellings have too: one for each change from letters to digits.
-    pub fn build_code_boundary_query(&self) -> Option<Query> {
-        codes::build_code_boundary_query(self)
     }
 
     fn allows_prefix(&self) -> bool {

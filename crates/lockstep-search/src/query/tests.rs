@@ -17,7 +17,6 @@ fn render_query(text: &str, word_budget: usize) -> String {
         tokenizer: &tokenizer,
         synonyms: &SynonymMap::default(),
         languages: &[],
-        analyzer_version: 3,
         has_strategy: false,
         word_budget,
     };
@@ -88,7 +87,6 @@ fn arbitrary_queries_have_ordered_terms_that_alternatives_cover() {
             tokenizer: &tokenizer,
             synonyms: &synonyms,
             languages: &[],
-            analyzer_version: 3,
             has_strategy: random.sample_percent(50),
             word_budget: 64,
         };

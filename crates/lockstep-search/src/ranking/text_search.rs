@@ -78,7 +78,6 @@ impl<'a> TextSearch<'a> {
             settings,
             tokenizer: index.tokenizer(),
             synonyms: index.synonyms(),
-            analyzer_version: index.analyzer_version(),
             languages: &Vec::from_iter(locales.copied().filter_map(Language::from_locale)),
             has_strategy: request.matching_strategy != MatchingStrategy::Any,
             word_budget: (work_budget / index.document_count().max(1))

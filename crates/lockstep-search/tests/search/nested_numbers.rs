@@ -216,7 +216,8 @@ fn a_nested_part_number_matches_without_its_point_in_an_upgraded_index() {
     assert_eq!(engine.search_ids(json!({"q": "77712"})), [1], "the part number is not found");
 }
 
-fn assert_unselected_data_keys_are_ignored(create_index: fn(Value) -> TestEngine) {
+#[test]
+fn a_leading_wildcard_ignores_the_data_keys_that_it_does_not_select() {
     let create_document = |id| match id {
         1 | 5999 => {
             json!({"id": id, "title_en": "pipe", "specs": {"EF000007": {"value_en": "hose"}}})
@@ -229,7 +230,7 @@ fn assert_unselected_data_keys_are_ignored(create_index: fn(Value) -> TestEngine
             json!({"id": id, "title_en": "pipe", "specs": {"EF000007": "hose", "EF000008_de": "hose"}})
         }
     };
-    let engine = create_index((0..6000).map(create_document).collect());
+    let engine = TestEngine::with_index(json!({}), (0..6000).map(create_document).collect());
     for (patterns, expected) in [
         (json!(["*_en"]), &[2, 1, 5999][..]),
         (json!(["*n"]), &[2, 1, 5999]),
@@ -245,16 +246,4 @@ fn assert_unselected_data_keys_are_ignored(create_index: fn(Value) -> TestEngine
         engine.search_ids(json!({"q": "red", "attributesToSearchOn": ["*_fr", "*_e*"]})),
         [3]
     );
-}
-
-#[test]
-fn a_leading_wildcard_ignores_the_data_keys_that_it_does_not_select() {
-    assert_unselected_data_keys_are_ignored(|it| TestEngine::with_index(json!({}), it));
-}
-
-/// A known issue: see `journal/bug-leading-wildcard-reads-unselected-keys.md`.
-#[test]
-#[should_panic(expected = "a complete answer is degraded")]
-fn a_leading_wildcard_ignores_unselected_data_keys_in_an_upgraded_index() {
-    assert_unselected_data_keys_are_ignored(create_upgraded_index);
 }

@@ -148,15 +148,14 @@ fn brands_and_sizes_are_no_part_numbers_under_default_settings() {
     }
 }
 
-fn assert_long_numbers_match(engine_version: u32) {
+#[test]
+fn a_number_of_over_8_tokens_matches_any_spelling_under_default_settings() {
     let numbers = ["6ES7 214-1AG40-0XB0", "6ES7 214-1BG40-0XB0", "GA-F2A78M-D3H"];
     for attribute in ["sku", "model"] {
         let documents = (901..)
             .zip(numbers)
             .map(|(id, it)| json!({"id": id, "name": "Controller", attribute: it}));
-        let mut engine =
-            TestEngine::with_engine_version(engine_version, json!({}), documents.collect());
-        engine.engine_version = lockstep_types::ENGINE_VERSION;
+        let engine = TestEngine::with_index(json!({}), documents.collect());
         engine.delete_documents(crate::client::INDEX_UID, "[1]".to_owned());
         for (query, id) in
             [("6ES7214-1AG40-0XB0", 901), ("6ES72141AG400XB0", 901), ("GAF2A78MD3H", 903)]
@@ -176,16 +175,8 @@ fn assert_long_numbers_match(engine_version: u32) {
 }
 
 #[test]
-fn a_number_of_over_8_tokens_matches_any_spelling_under_default_settings() {
-    assert_long_numbers_match(lockstep_types::ENGINE_VERSION);
-}
-
-/// A known issue: see `journal/bug-long-part-numbers.md`.
-#[test]
-#[should_panic(expected = "the joined spelling is not found")]
-fn a_dotted_number_matches_any_spelling_in_an_upgraded_index() {
-    let engine =
-        TestEngine::with_engine_version(2, json!({}), json!([{"id": 1, "sku": "13.0460-7184.2"}]));
+fn a_dotted_number_matches_any_spelling_under_default_settings() {
+    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "sku": "13.0460-7184.2"}]));
     assert_eq!(
         engine.search_ids(json!({"q": "13046071842"})),
         [1],
@@ -194,14 +185,14 @@ fn a_dotted_number_matches_any_spelling_in_an_upgraded_index() {
 }
 
 #[test]
-fn a_long_number_of_an_upgraded_index_matches_only_in_searched_attributes() {
+fn a_long_number_matches_only_in_searched_attributes() {
     let [number, similar] = ["6ES7 214-1AG40-0XB0", "6ES7 215-1AG40-0XB0"];
     let documents = json!([
         {"id": 901, "sku": similar, "oem": number},
         {"id": 902, "sku": number, "oem": similar},
         {"id": 903, "sku": number},
     ]);
-    let engine = TestEngine::with_engine_version(2, json!({}), documents);
+    let engine = TestEngine::with_index(json!({}), documents);
     engine.delete_documents(crate::client::INDEX_UID, "[903]".to_owned());
     for query in ["6ES72141AG400XB0", "6 ES 72141 AG 400 XB 0"] {
         assert_eq!(engine.search_ids(json!({"q": query})), [901, 902]);
@@ -214,11 +205,6 @@ fn a_long_number_of_an_upgraded_index_matches_only_in_searched_attributes() {
         let response = engine.run_parsed_search(&request).unwrap();
         assert_eq!(crate::client::get_ids(&response["hits"]), [902]);
     }
-}
-
-#[test]
-fn a_number_of_over_8_tokens_matches_any_spelling_in_an_upgraded_index() {
-    assert_long_numbers_match(2);
 }
 
 #[test]
@@ -254,7 +240,8 @@ fn a_number_with_the_form_of_a_size_matches_any_spelling_in_any_attribute() {
     assert_eq!(engine.search_ids(json!({"q": "AB77712"})), [1], "the joined spelling is not found");
 }
 
-fn assert_zeros_match_no_other_digit(engine_version: u32) {
+#[test]
+fn zeros_match_no_other_digit() {
     for settings in [json!({}), json!({"partNumberAttributes": ["sku"]})] {
         for (number, other) in [
             ("45022-S5A-J00", "45022-S5A-J50"),
@@ -269,8 +256,7 @@ fn assert_zeros_match_no_other_digit(engine_version: u32) {
                 {"id": 902, "sku": format!("{number}-K")},
                 {"id": 903, "sku": number},
             ]);
-            let engine =
-                TestEngine::with_engine_version(engine_version, settings.clone(), documents);
+            let engine = TestEngine::with_index(settings.clone(), documents);
             assert_eq!(
                 engine.search_ids(json!({"q": number})),
                 [903, 902],
@@ -280,18 +266,6 @@ fn assert_zeros_match_no_other_digit(engine_version: u32) {
             assert!(engine.search_ids(json!({"q": number})).is_empty(), "{number}");
         }
     }
-}
-
-#[test]
-fn zeros_match_no_other_digit() {
-    assert_zeros_match_no_other_digit(lockstep_types::ENGINE_VERSION);
-}
-
-/// A known issue: see `journal/bug-zeros-match-other-digits.md`.
-#[test]
-#[should_panic(expected = "other parts match")]
-fn zeros_match_no_other_digit_in_an_upgraded_index() {
-    assert_zeros_match_no_other_digit(2);
 }
 
 /// A known issue: see `journal/bug-zeros-match-other-digits.md`.
@@ -364,15 +338,16 @@ fn a_query_with_the_form_of_a_size_matches_a_part_number_under_default_settings(
 }
 
 /// Checks that query `n` of `queries` finds name `n` of `names` and no other.
-fn assert_single_hits(engine_version: u32, names: &[&str], queries: &[&str]) {
+fn assert_single_hits(names: &[&str], queries: &[&str]) {
     let documents = (901..).zip(names).map(|(id, name)| json!({"id": id, "name": name}));
-    let engine = TestEngine::with_engine_version(engine_version, json!({}), documents.collect());
+    let engine = TestEngine::with_index(json!({}), documents.collect());
     for (id, query) in (901..).zip(queries) {
         assert_eq!(engine.search_ids(json!({"q": query})), [id], "wrong hits for {query}");
     }
 }
 
-fn assert_codes_match_adjacent_tokens(engine_version: u32) {
+#[test]
+fn a_code_matches_only_its_letters_directly_before_its_number() {
     let names = [
         "Transistor TO 220",
         "Sealing OR 12",
@@ -381,45 +356,12 @@ fn assert_codes_match_adjacent_tokens(engine_version: u32) {
         "Plate size M with 8 holes",
         "Drill HSS8",
     ];
-    assert_single_hits(engine_version, &names, &["to220", "or12", "m8", "hsse8"]);
-    assert_single_hits(engine_version, &names, &["to22", "or12 ", "m8 ", "hsse8 "]);
-}
-
-#[test]
-fn a_code_matches_only_its_letters_directly_before_its_number() {
-    assert_codes_match_adjacent_tokens(lockstep_types::ENGINE_VERSION);
-}
-
-/// A known issue: see `journal/bug-code-matches-ranking-pair.md`.
-#[test]
-#[should_panic(expected = "wrong hits for to220")]
-fn a_code_matches_only_its_letters_in_an_upgraded_index() {
-    assert_codes_match_adjacent_tokens(2);
-}
-
-fn assert_mixed_numbers_stay_whole(engine_version: u32) {
-    let names = ["Pipe 1/2", "Pipe 2-1/2", "Pipe 1½", "Pipe 2", "Set of 6 3/8 sockets"];
-    assert_single_hits(engine_version, &names, &["1/2", "2 1/2", "1-1/2", "2 pipe", "3/8"]);
+    assert_single_hits(&names, &["to220", "or12", "m8", "hsse8"]);
+    assert_single_hits(&names, &["to22", "or12 ", "m8 ", "hsse8 "]);
 }
 
 #[test]
 fn a_fraction_matches_no_mixed_number() {
-    assert_mixed_numbers_stay_whole(lockstep_types::ENGINE_VERSION);
-}
-
-/// A known issue: see `journal/bug-fraction-matches-mixed-number.md`.
-#[test]
-#[should_panic(expected = "wrong hits for 1/2")]
-fn a_fraction_matches_no_mixed_number_in_an_upgraded_index() {
-    assert_mixed_numbers_stay_whole(2);
-}
-
-/// A known issue: see `journal/bug-inner-group-with-zeros.md`.
-#[test]
-#[should_panic(expected = "the group is not found")]
-fn an_inner_group_matches_with_its_zeros_in_an_upgraded_index() {
-    let (settings, documents) =
-        (json!({"partNumberAttributes": ["sku"]}), json!([{"id": 1, "sku": "F 026 400 374"}]));
-    let engine = TestEngine::with_engine_version(2, settings, documents);
-    assert_eq!(engine.search_ids(json!({"q": "026"})), [1], "the group is not found");
+    let names = ["Pipe 1/2", "Pipe 2-1/2", "Pipe 1½", "Pipe 2", "Set of 6 3/8 sockets"];
+    assert_single_hits(&names, &["1/2", "2 1/2", "1-1/2", "2 pipe", "3/8"]);
 }

@@ -8,12 +8,10 @@ use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_codec::sorted_arrays::mark_members;
 
-use super::derived_paths::TermsCell;
 use super::overlay::Layer;
 use super::table::{FieldTerms, Ordinals};
 use super::term::{encode_word, iterate_completions, iterate_term_ranges};
-use super::{ScalarOverlay, ScalarRules, ScalarTable};
-use crate::SegmentView;
+use super::{ScalarOverlay, ScalarTable};
 
 /// The ordinals of more terms than this are sorted into one run.
 const MAX_RUN_COUNT: usize = 16;
@@ -51,8 +49,6 @@ pub struct ScalarMatch<'a> {
     is_exact: bool,
     term: u64,
     base: Option<&'a FieldTerms>,
-    /// Has the paths of `base`, if that stores none.
-    derived_base: Option<TermsCell>,
     layers: &'a [Arc<Layer>],
     runs: Vec<Run<'a>>,
 }
@@ -74,15 +70,7 @@ pub(crate) fn find_matches<'a>(
         let field_name = pair.as_ref().map_any(|left| left.0, |right| right.0).into_left();
         let (base, layers) = pair.map_any(|left| left.1, |right| &right.1[..]).left_and_right();
         let layers = layers.unwrap_or_default();
-        let mut found = ScalarMatch {
-            field_name,
-            is_exact,
-            term,
-            base,
-            derived_base: None,
-            layers,
-            runs: Vec::new(),
-        };
+        let mut found = ScalarMatch { field_name, is_exact, term, base, layers, runs: Vec::new() };
         for (terms, newer_layers) in found.iterate_sources() {
             let ordinal_lists = found.iterate_ordinal_lists(terms);
             let (start, runs) = (found.runs.len(), &mut found.runs);
@@ -122,20 +110,10 @@ impl<'a> ScalarMatch<'a> {
         ranges.flat_map(|range| terms.iterate_terms(range)).map(|(_, ordinals)| ordinals)
     }
 
-    /// Derives the paths of nested values if the section of `segment`, which has this match, stores
-    /// none. Must precede [`Self::iterate_paths`] and [`Self::find_path_documents`].
-    pub fn load_paths(&mut self, segment: &SegmentView, rules: ScalarRules) {
-        let paths = segment.scalars.reader.derived_paths.get(self.field_name);
-        self.derived_base = paths.zip(self.base).map(|(paths, base)| {
-            paths.load_terms((segment, rules), (self.field_name, base), (self.term, self.is_exact))
-        });
-    }
-
     /// Iterates over the terms with their paths, oldest first, and the documents that they replace.
     fn iterate_path_sources(&self) -> impl Iterator<Item = (&FieldTerms, Option<&Bitmap>)> {
-        let base = self.derived_base.as_ref().map_or(self.base, |cell| cell.get());
         let layers = self.layers.iter().map(|layer| (&layer.terms, Some(&layer.documents)));
-        base.map(|terms| (terms, None)).into_iter().chain(layers)
+        self.base.map(|terms| (terms, None)).into_iter().chain(layers)
     }
 
     /// Iterates over the paths nested in the field that have or once had the word, with repeats.

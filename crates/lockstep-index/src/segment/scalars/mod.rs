@@ -5,7 +5,6 @@
 //! section. Their own section has an overlay, so that changing one tokenizes nothing
 //! (journal/changed-fields.md).
 
-mod derived_paths;
 mod matches;
 mod overlay;
 mod table;

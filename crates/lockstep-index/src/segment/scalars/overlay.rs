@@ -40,8 +40,7 @@ impl ScalarOverlay {
     /// Replaces the terms of the fields in `patches`, whose ordinals must ascend.
     pub fn add_patches(overlay: &mut Arc<Self>, schema: &Schema, patches: &impl PatchList) {
         // No patch changes the primary key.
-        let Some(rules) = ScalarRules::new(&schema.settings, "").map(ScalarRules::with_paths)
-        else {
+        let Some(rules) = ScalarRules::new(&schema.settings, "") else {
             return;
         };
         let read_chunk = |indexes: Range<u32>| {

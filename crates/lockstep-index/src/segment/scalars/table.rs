@@ -9,9 +9,7 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::derived_paths::DerivedPaths;
 use crate::Blob;
-use crate::analysis::ANY_KEY_SUFFIX;
 use crate::parallel::sort_by_unique_key;
 use crate::storage::read_footer;
 
@@ -61,20 +59,6 @@ impl FieldEntries {
         let paths = TermCollector::group_by_name(paths).into_iter();
         let fields = paths.map(|(path, chunks)| (path, sort_chunks(chunks))).collect();
         Self { entries: sort_chunks(entries), paths: TermCollector { fields, last_index: 0 } }
-    }
-
-    /// Like [`Self::from_chunks`], but keeps only the entries by path, and uses no thread pool.
-    pub(super) fn from_chunk_paths(chunks: Vec<Self>) -> Self {
-        let paths = TermCollector::group_by_name(chunks.into_iter().map(|it| it.paths).collect());
-        let sort_path = |(path, chunks): (String, Vec<Vec<u64>>)| {
-            (path, chunks.into_iter().flatten().sorted_unstable().dedup().collect())
-        };
-        let fields = paths.into_iter().map(sort_path).collect();
-        Self { entries: Vec::new(), paths: TermCollector { fields, last_index: 0 } }
-    }
-
-    pub fn remove_paths(&mut self) {
-        self.paths = TermCollector::default();
     }
 
     /// Sorts entries that consist of ascending runs, which the stable sort merges.
@@ -174,8 +158,6 @@ struct FieldLayout {
 /// The reader of a scalar section.
 pub(crate) struct ScalarTable {
     pub(super) fields: BTreeMap<String, FieldTerms>,
-    /// For each of `fields` that holds nested values without their paths.
-    pub(super) derived_paths: BTreeMap<String, DerivedPaths>,
 }
 
 impl ScalarTable {
@@ -199,12 +181,7 @@ impl ScalarTable {
     }
 
     pub fn open(bytes: Blob) -> io::Result<Self> {
-        let fields = open_fields(&bytes, read_footer(&bytes)?)?;
-        let derived_paths = (fields.iter())
-            .filter(|(name, terms)| name.ends_with(ANY_KEY_SUFFIX) && terms.paths.is_empty())
-            .map(|(name, _)| (name.clone(), DerivedPaths::default()))
-            .collect();
-        Ok(Self { fields, derived_paths })
+        Ok(Self { fields: open_fields(&bytes, read_footer(&bytes)?)? })
     }
 }
 

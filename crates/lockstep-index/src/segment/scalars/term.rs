@@ -5,7 +5,6 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::analysis::{ANY_KEY_SUFFIX, get_field_name};
-use crate::schema::Schema;
 use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterate_members};
 
 /// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
@@ -134,8 +133,6 @@ fn visit_nested_terms(json: &str, path: &mut String, visit: &mut impl FnMut(&str
 pub struct ScalarRules<'a> {
     pub settings: &'a Settings,
     pub primary_key: &'a str,
-    /// Nested terms are also stored by the path of their attribute, as they are from analyzer 3.
-    pub stores_paths: bool,
 }
 
 impl<'a> ScalarRules<'a> {
@@ -147,18 +144,7 @@ impl<'a> ScalarRules<'a> {
             |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
         let has_terms = settings.searchable_attributes == ["*"]
             && !tokens.into_iter().flatten().any(is_numeric);
-        has_terms.then_some(Self { settings, primary_key, stores_paths: false })
-    }
-
-    /// Like [`Self::new`], with the fields of the analyzer of `schema`.
-    pub(crate) fn from_schema(schema: &'a Schema, primary_key: &'a str) -> Option<Self> {
-        let rules = Self::new(&schema.settings, primary_key)?;
-        Some(Self { stores_paths: schema.analyzer_version >= 3, ..rules })
-    }
-
-    /// Returns the rules for terms in memory, which have paths under every analyzer.
-    pub(super) fn with_paths(self) -> Self {
-        Self { stores_paths: true, ..self }
+        has_terms.then_some(Self { settings, primary_key })
     }
 
     #[inline]
@@ -193,15 +179,14 @@ impl<'a> ScalarRules<'a> {
             let name = field.name();
             if self.covers_attribute(&name) {
                 // The key `offers.*` shares its field with the values nested in `offers`.
-                let has_path = self.stores_paths && name.ends_with(ANY_KEY_SUFFIX);
+                let has_path = name.ends_with(ANY_KEY_SUFFIX);
                 visit(&name, has_path.then_some(&name), term);
             }
         } else if field.value.starts_with(['{', '['])
             && let Some(name) = self.get_nested_field_name(&field.name())
         {
             visit_nested_terms(field.value, &mut field.name().into_owned(), &mut |path, term| {
-                let path = self.stores_paths.then(|| get_field_name(self.settings, path));
-                visit(&name, path.as_deref(), term)
+                visit(&name, Some(&get_field_name(self.settings, path)), term)
             });
         }
     }

@@ -27,7 +27,7 @@ impl SectionFormat for ScalarTable {
         source: &impl DocumentSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
-        let Some(rules) = ScalarRules::from_schema(builder.schema, builder.primary_key) else {
+        let Some(rules) = ScalarRules::new(&builder.schema.settings, builder.primary_key) else {
             return Self::write(std::iter::empty(), writer);
         };
         let read_chunk = |ordinals: Range<u32>| {
@@ -48,7 +48,7 @@ impl SectionFormat for ScalarTable {
     }
 
     fn merge(
-        builder: SegmentBuilder,
+        _: SegmentBuilder,
         source: &MergeSource,
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
@@ -56,7 +56,6 @@ impl SectionFormat for ScalarTable {
             .inputs
             .iter()
             .flat_map(|input| input.scalar_overlay.list_field_names(&input.scalars.reader));
-        let rules = ScalarRules::from_schema(builder.schema, builder.primary_key);
         let merge_field = |name: &str| {
             let mut entries = FieldEntries::default();
             for (index, input) in source.inputs.iter().enumerate() {
@@ -69,9 +68,6 @@ impl SectionFormat for ScalarTable {
                     map_ordinal,
                     &mut entries,
                 );
-            }
-            if !rules.is_some_and(|rules| rules.stores_paths) {
-                entries.remove_paths();
             }
             entries.merge_runs();
             (name.to_owned(), entries)

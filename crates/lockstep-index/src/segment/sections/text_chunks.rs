@@ -87,8 +87,7 @@ fn tokenize_chunk(
     ordinals: Range<u32>,
     weight: usize,
 ) -> Vec<Chunk> {
-    let mut builder =
-        TextBuilder::new(&schema.settings, &schema.tokenizer, schema.analyzer_version);
+    let mut builder = TextBuilder::new(&schema.settings, &schema.tokenizer);
     let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
     let scalars = ScalarRules::new(&schema.settings, primary_key);
     let (mut end, mut large_chunk) = (ordinals.start, None);

@@ -68,7 +68,6 @@ fn get_value_text(value: FlatValue<'_>) -> Option<(&str, bool)> {
 pub struct TextBuilder<'a> {
     settings: &'a Settings,
     tokenizer: &'a Tokenizer,
-    analyzer_version: u32,
     fallback_title: Option<&'a str>,
     tokens: TokenList,
     key: String,
@@ -82,11 +81,10 @@ pub struct TextBuilder<'a> {
 }
 
 impl<'a> TextBuilder<'a> {
-    pub fn new(settings: &'a Settings, tokenizer: &'a Tokenizer, analyzer_version: u32) -> Self {
+    pub fn new(settings: &'a Settings, tokenizer: &'a Tokenizer) -> Self {
         Self {
             settings,
             tokenizer,
-            analyzer_version,
             fallback_title: find_fallback_title(settings),
             tokens: TokenList::default(),
             key: String::new(),
@@ -100,7 +98,7 @@ impl<'a> TextBuilder<'a> {
     }
 
     pub fn from_index(index: &'a IndexView) -> Self {
-        Self::new(index.settings(), index.tokenizer(), index.schema.analyzer_version)
+        Self::new(index.settings(), index.tokenizer())
     }
 
     /// Returns the name of the field that has the terms of `value`, if it is searchable.
@@ -157,8 +155,7 @@ impl<'a> TextBuilder<'a> {
                 false => 0,
             };
             let field = self.add_tokens(text, is_string, index, title_length);
-            if self.analyzer_version >= 3
-                && self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
+            if self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
                 && let Some(term) = create_path_suffix_term(value.path)
             {
                 let occurrence = Occurrence { ordinal: self.document_count, field, position: 0 };
@@ -211,10 +208,7 @@ impl<'a> TextBuilder<'a> {
         self.attributes.push(Attribute {
             code_rules: CodeRules {
                 is_part_number: settings.is_part_number(&name),
-                has_part_number_name: self.analyzer_version >= 3
-                    && has_part_number_name(settings, &name),
-                pads_partial_keys: self.analyzer_version >= 3,
-                allows_long_codes: self.analyzer_version >= 3,
+                has_part_number_name: has_part_number_name(settings, &name),
             },
             title_priority: get_title_priority(settings, self.fallback_title, &name),
             languages: Language::from_locales(settings.get_locales(&name)),

@@ -39,10 +39,8 @@ fn build_section(documents: &[Document], chunk_length: usize) -> Vec<u8> {
         let settings =
             Settings { searchable_attributes, part_number_attributes, ..Settings::default() };
         let tokenizer = Tokenizer::default();
-        let (mut builder, mut flattener) = (
-            TextBuilder::new(&settings, &tokenizer, lockstep_types::versions::ANALYZER.current),
-            Flattener::new(),
-        );
+        let (mut builder, mut flattener) =
+            (TextBuilder::new(&settings, &tokenizer), Flattener::new());
         for document in chunk {
             let members =
                 FIELDS.into_iter().zip(document).rev().map(|(name, words)| (name, words.join(" ")));

@@ -1,7 +1,7 @@
 //! Matches in the text under the keys that look like data, if a leading `*` selects some of them.
 //!
 //! The text section has one field, such as `stock.*`, for all such keys of an object. Its postings
-//! give the candidates, and the stored documents decide. With analyzer 3, a candidate must also have a
+//! give the candidates, and the stored documents decide. A candidate must also have a
 //! path that ends like a pattern. An alternative with too many candidates is left out, and the answer is
 //! degraded.
 
@@ -57,7 +57,7 @@ pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [Sour
 /// Returns alternatives that match every document with a path that a leading `*` selects. Returns
 /// `None` if the index has no terms for one of the patterns.
 fn list_suffix_alternatives(filter: &NestedScalarFilter<'_>) -> Option<Vec<Alternative>> {
-    let patterns = filter.patterns.filter(|_| filter.index.analyzer_version() >= 3)?;
+    let patterns = filter.patterns?;
     let create_alternative = |suffix: &str| {
         let text = create_path_suffix_term(suffix).filter(|_| !suffix.ends_with('*'))?;
         Some(Alternative {

@@ -13,9 +13,6 @@ use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
 pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
     expand_in_searched_fields(alternatives, sets, true);
     expand_in_data_keys(alternatives, sets);
-    for set in sets.iter_mut().filter(|set| !set.derived_keys.is_empty()) {
-        set.expand_in_derived_keys(alternatives);
-    }
 }
 
 /// Adds the sources in the fields of [`SourceSet::roles`], and with `includes_scalars` those outside

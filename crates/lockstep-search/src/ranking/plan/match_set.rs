@@ -9,8 +9,7 @@ use std::rc::Rc;
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{WorkContext, WorkError};
 
-use super::expansion::{expand_alternatives, expand_in_searched_fields};
-use super::long_codes::MAX_LONG_CODE_CANDIDATE_COUNT;
+use super::expansion::expand_alternatives;
 use super::match_rule::MatchRule;
 use super::sources::{Source, SourceSet};
 use super::stop_words::MAX_STOP_WORD_CANDIDATE_COUNT;
@@ -133,30 +132,6 @@ impl Counter<'_> {
         Ok(is_admitted)
     }
 
-    /// In an index of analyzer 2, derives the keys of the long codes that `text` may spell. `sets` have
-    /// no sources before and after.
-    fn derive_long_code_keys(
-        &mut self,
-        text: &QueryText<'_>,
-        sets: &mut [SourceSet<'_>],
-    ) -> Result<(), WorkError> {
-        let lacks_keys =
-            sets.first().is_some_and(|it| it.nested_scalars.index.analyzer_version() < 3);
-        let Some(query) = lacks_keys.then(|| text.build_code_boundary_query()).flatten() else {
-            return Ok(());
-        };
-        expand_in_searched_fields(&query.alternatives, sets, false);
-        let rule = MatchRule { term_count: query.term_count, ..MatchRule::default() };
-        let candidates = self.list_candidates(sets, MAX_LONG_CODE_CANDIDATE_COUNT, |set| {
-            rule.build_condition(set)
-        })?;
-        sets.iter_mut().for_each(|set| set.sources.clear());
-        for (set, ordinals) in sets.iter_mut().zip(candidates.unwrap_or_default()) {
-            set.derive_keys(&ordinals);
-        }
-        Ok(())
-    }
-
     /// Lists the matches of the condition that `select` returns for each segment, unless there are
     /// over `max_count` in all.
     fn list_candidates(
@@ -231,7 +206,6 @@ impl<'a> MatchSet<'a> {
             known,
             complete: None,
         };
-        counter.derive_long_code_keys(text, &mut this.sets)?;
         if let Some(mut query) = text.build_part_number_query() {
             let (whole, others) = query
                 .alternatives

@@ -3,7 +3,6 @@
 pub(super) mod broad_matches;
 mod data_keys;
 mod expansion;
-mod long_codes;
 pub(super) mod match_list;
 pub(super) mod match_rule;
 pub(super) mod match_set;

@@ -78,17 +78,12 @@ impl<'a> NestedScalarFilter<'a> {
         *self.are_frequent.borrow_mut().entry(key).or_insert_with(|| {
             let candidates = self.index.segments().iter().flat_map(|segment| {
                 let matches = segment.find_scalar_matches(word, is_prefix).into_iter();
-                matches.filter(|it| it.field_name == field_name).flat_map(|mut found| {
-                    found.load_paths(segment, self.get_rules());
-                    list_live_documents(segment, &found, path)
-                })
+                matches
+                    .filter(|it| it.field_name == field_name)
+                    .flat_map(|found| list_live_documents(segment, &found, path))
             });
             !self.admit_candidates(candidates.take(MAX_CANDIDATE_COUNT + 1).count() as u64)
         })
-    }
-
-    fn get_rules(&self) -> ScalarRules<'a> {
-        self.rules.expect("an index with a scalar match has scalar rules")
     }
 
     /// Whether `value` is outside the text section.
@@ -146,7 +141,7 @@ impl<'a> NestedScalarFilter<'a> {
     pub fn select_documents(
         &self,
         segment: &SegmentView,
-        found: &mut ScalarMatch<'_>,
+        found: &ScalarMatch<'_>,
         (word, is_prefix): (&str, bool),
         scope: Scope,
     ) -> Option<Vec<u32>> {
@@ -164,7 +159,6 @@ impl<'a> NestedScalarFilter<'a> {
         if !self.may_select_within(parent) {
             return Some(Vec::new());
         }
-        found.load_paths(segment, self.get_rules());
         let paths = Vec::from_iter(found.iterate_paths());
         if !paths.is_empty() && paths.iter().all(is_wholly_searched) {
             return None;

@@ -70,27 +70,23 @@ pub(crate) fn add_scalars(
     word: &str,
     is_prefix: bool,
 ) {
-    for mut found in set.view.find_scalar_matches(word, is_prefix) {
+    for found in set.view.find_scalar_matches(word, is_prefix) {
         let filter = &set.nested_scalars;
         let AttributeRole { rank, title_length, is_category, .. } =
             filter.get_role(found.field_name);
-        let postings = match filter.select_documents(
-            set.view,
-            &mut found,
-            (word, is_prefix),
-            alternative.scope,
-        ) {
-            Some(ordinals) if ordinals.is_empty() => continue,
-            Some(ordinals) => {
-                let start = set.ordinals.len();
-                set.ordinals.extend(ordinals);
-                Postings::Decoded(start..set.ordinals.len())
-            }
-            None => {
-                set.scalars.push(found);
-                Postings::Scalars(set.scalars.len() - 1)
-            }
-        };
+        let postings =
+            match filter.select_documents(set.view, &found, (word, is_prefix), alternative.scope) {
+                Some(ordinals) if ordinals.is_empty() => continue,
+                Some(ordinals) => {
+                    let start = set.ordinals.len();
+                    set.ordinals.extend(ordinals);
+                    Postings::Decoded(start..set.ordinals.len())
+                }
+                None => {
+                    set.scalars.push(found);
+                    Postings::Scalars(set.scalars.len() - 1)
+                }
+            };
         let zone = Zone { rank, title_length, is_category };
         push_source(set, alternative, postings, (Some(zone), true));
     }

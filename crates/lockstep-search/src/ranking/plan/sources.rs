@@ -11,7 +11,6 @@ use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::ANY_TITLE;
 
-use super::long_codes::DerivedKey;
 use super::nested_scalars::NestedScalarFilter;
 use crate::query::{Alternative, Coverage, MatchKind, iterate_terms};
 use crate::ranking::scan::union::{Run, Scratch, Union};
@@ -60,8 +59,6 @@ pub(crate) struct SourceSet<'a> {
     pub nested_scalars: Rc<NestedScalarFilter<'a>>,
     /// Like `roles`, for the fields in which a leading `*` may select keys that look like data.
     pub data_key_roles: Option<Arc<[AttributeRole]>>,
-    /// The keys of long codes that an index of analyzer 2 lacks, by ascending ordinal.
-    pub derived_keys: Vec<DerivedKey>,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -81,7 +78,6 @@ impl<'a> SourceSet<'a> {
             roles,
             nested_scalars,
             data_key_roles: None,
-            derived_keys: Vec::new(),
             sources: Vec::new(),
             ordinals: Vec::new(),
             scalars: Vec::new(),
