@@ -7,4 +7,6 @@ returns both.
 
 **Cause.** A facet keeps each spelling apart, and `=` also compares its operand with JSON numbers.
 
-**Open.** No fix has been tried. `the_count_of_a_spelled_number_equals_the_total_of_its_filter` is expected to fail.
+**Fix.** A count is the total of the filter on its value: see [text-rules.md](text-rules.md).
+
+**Test.** `facet_cases::each_count_equals_the_total_of_the_filter_on_its_value`.

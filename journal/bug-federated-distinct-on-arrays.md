@@ -23,6 +23,6 @@ documents, so it differs between replicas, and one large group would be ranked c
 **Cost.** None with one value per document. Otherwise each round evaluates the incomplete queries again and is
 charged to the work budget, so such a request that was near the budget can now get 400. Not measured.
 
-**Open.** If the queries of one index differ in `distinct`, nothing is ranked again. A document that another
-query has returned records no values there, so its duplicates would become hits:
-`a_removed_hit_removes_no_document_beside_a_query_with_another_distinct`.
+**Mixed `distinct`.** If the queries of one index differ in `distinct`, a document that another query has returned
+records no values, so ranking again would make hits of its duplicates. Such a merge gets 400:
+`a_removed_hit_with_several_values_is_refused_beside_a_query_with_another_distinct`.

@@ -7,10 +7,6 @@ of `name_de`.
 
 **Cause.** The first title of a document gives its length class to its other titles.
 
-**Fix.** None, and none was attempted. A segment stores one length class per document, and scoring and pruning
-select a document's title postings by it. A class per attribute would change the section format and the
-bounds of the ranking, where a mistake loses hits in every search.
+**Fix.** While a token may exclude a title, all titles have one length: see [text-rules.md](text-rules.md).
 
-**Test.** `relevance_cases::the_length_of_an_excluded_title_orders_no_hits`, an expected failure.
-
-**Cost.** None.
+**Test.** `query_rules::no_hit_depends_on_the_text_of_an_excluded_title`.

@@ -7,7 +7,6 @@
 **Cause.** A hard separator splits a phrase. The positive phrase requires all parts, but each part of a negated
 one is a negation of its own.
 
-**Fix.** Open. The sources of the parts must be intersected in each segment, and the work budget must drop all
-parts together.
+**Fix.** The sources of the parts are intersected in each segment, and the work budget drops all parts together.
 
-**Test.** `a_negated_phrase_with_a_hard_separator_removes_only_its_matches`, expected to fail.
+**Test.** `query_rules::a_negated_phrase_removes_exactly_the_matches_of_the_phrase`.

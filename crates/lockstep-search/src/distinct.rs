@@ -131,7 +131,7 @@ pub(crate) fn rank_remaining<'a>(
     Ok(hits)
 }
 
-/// Returns the number of distinct documents among `matches`, up to `max_count`.
+/// Returns the number of groups among `matches`, up to `max_count`.
 pub(crate) fn count_distinct<'a>(
     index: &'a IndexView,
     path: &str,
@@ -146,6 +146,8 @@ pub(crate) fn count_distinct<'a>(
 fn count_documents(documents: &[Bitmap]) -> usize {
     documents.iter().map(|it| it.cardinality() as usize).sum()
 }
+
+type Values = smallvec::SmallVec<[u128; 2]>;
 
 struct Groups<'a> {
     index: &'a IndexView,
@@ -190,22 +192,25 @@ impl<'a> Groups<'a> {
         Ok((count_documents(&documents) <= hit_count).then_some(documents))
     }
 
-    /// Returns `false` if the document shares a value with one that was admitted earlier.
-    fn admit_document(&mut self, segment: usize, ordinal: u32) -> Result<bool, WorkError> {
+    /// Returns the hashes of the document's ascending values, unless an admitted document has one.
+    fn read_new_values(&self, segment: usize, ordinal: u32) -> Result<Option<Values>, WorkError> {
         let mut text_bytes = 0;
         let values = (self.fields[segment].iterate_values(ordinal))
             .inspect(|value| text_bytes += value.normalized.len() as u64);
-        let values: smallvec::SmallVec<[_; 2]> = values.map(ColumnValue::hash_identity).collect();
+        let values: Values = values.map(ColumnValue::hash_identity).collect();
         charge_values(&self.work, values.len(), READ_VALUE_UNITS)?;
         if text_bytes >= MIN_CHARGED_TEXT_BYTES {
             self.work.charge_units(text_bytes / HASHED_BYTES_PER_UNIT)?;
         }
-        let is_new = !values.iter().any(|value| self.seen_values.contains(value));
-        if is_new {
-            charge_values(&self.work, values.len(), RECORDED_VALUE_UNITS)?;
-            self.seen_values.extend(values);
-        }
-        Ok(is_new)
+        Ok(Some(values).filter(|values| !values.iter().any(|it| self.seen_values.contains(it))))
+    }
+
+    /// Returns `false` if the document shares a value with one that was admitted earlier.
+    fn admit_document(&mut self, segment: usize, ordinal: u32) -> Result<bool, WorkError> {
+        let Some(values) = self.read_new_values(segment, ordinal)? else { return Ok(false) };
+        charge_values(&self.work, values.len(), RECORDED_VALUE_UNITS)?;
+        self.seen_values.extend(values);
+        Ok(true)
     }
 
     fn admit_hits(
@@ -247,9 +252,11 @@ impl<'a> Groups<'a> {
         }
     }
 
-    /// Counts up to `max_count` distinct documents other than `hits`, admitted in sequence order.
+    /// Counts up to `max_count` groups among the `matches` that share no value with an admitted document.
+    /// A document's group is its smallest value. No two hits have one group, so in any order of the
+    /// matches, there are no more hits than groups.
     fn count_remaining(
-        &mut self,
+        &self,
         matches: &[MatchSet<'a>],
         hits: &[RankedHit<'a>],
         max_count: usize,
@@ -259,7 +266,7 @@ impl<'a> Groups<'a> {
         let documents = segments.map(|(number, (segment, matches))| {
             matches.get_documents().iter().map(move |it| (segment.get_sequence(it), number, it))
         });
-        let mut count = 0;
+        let (mut count, mut groups) = (0, HashSet::default());
         for batch in &documents.kmerge().chunks(PREFETCH_BATCH_LENGTH) {
             self.work.check_cancellation()?;
             let batch = Vec::from_iter(batch.map(|(_, number, ordinal)| (number, ordinal)));
@@ -271,7 +278,10 @@ impl<'a> Groups<'a> {
                 if count == max_count {
                     break;
                 }
-                count += usize::from(self.admit_document(number, ordinal)?);
+                let values = self.read_new_values(number, ordinal)?;
+                count += usize::from(
+                    values.is_some_and(|it| it.first().is_none_or(|it| groups.insert(*it))),
+                );
             }
             if count == max_count {
                 break;

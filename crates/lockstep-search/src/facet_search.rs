@@ -13,7 +13,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::json;
 
 use crate::FacetSearchRequest;
-use crate::facets::{FacetCounter, FacetRequest};
+use crate::facets::{Facet, FacetCounter, FacetRequest};
 use crate::json::write_member;
 use crate::plan::{QueryScope, RequestContext};
 use crate::search::{finish_response, get_distinct_path, run_query};
@@ -49,7 +49,7 @@ pub fn execute_facet_search(
     let accept = |value: ColumnValue| {
         !value.normalized.is_empty() && matcher.matches_value(&value.get_written_text())
     };
-    let values = counter.count_facet(facets[0], Some(&accept))?.values;
+    let values = Facet::compute(&[counter], facets[0], Some(&accept))?.values;
     let hits: Vec<_> = values
         .iter()
         .map(|entry| json!({"value": entry.value.original, "count": entry.count}))

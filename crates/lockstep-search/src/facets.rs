@@ -1,25 +1,22 @@
 //! Facet distributions and statistics, merged across segments and indexes.
 
 use std::cell::OnceCell;
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use itertools::Itertools;
+use croaring::Bitmap;
+use itertools::{Either, Itertools};
 use lockstep_index::columns::{
     ColumnValue, FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
 };
 use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView, SegmentView};
-use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
+use lockstep_types::{ApiError, WorkContext, WorkError};
 use smallvec::SmallVec;
 
+use crate::facet_values::ValueSelection;
 use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
 
-/// The charge for each value that a facet holds at once, which bounds its memory.
-const RETAINED_VALUE_UNITS: u64 = 500;
-/// A facet in count order drops its rarest values when it has this many more than twice its limit.
-const MIN_DROPPED_VALUE_COUNT: usize = 1024;
 /// The charge for listing a match of one of several sources, which bounds the lists' memory.
 const LISTED_DOCUMENT_UNITS: u64 = 16;
 
@@ -28,43 +25,31 @@ const LISTED_DOCUMENT_UNITS: u64 = 16;
 pub(crate) struct Facets<'a>(BTreeMap<&'a str, Facet<'a>>);
 
 pub(crate) struct Facet<'a> {
-    order: FacetOrder,
     pub values: Vec<ValueCount<'a>>,
     /// The minimum and the maximum.
     bounds: Option<(Number, Number)>,
 }
 
-impl Facet<'_> {
-    pub fn create_empty(request: FacetRequest<'_>) -> Self {
-        Self { order: request.order, values: Vec::new(), bounds: None }
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct FacetRequest<'a> {
     pub path: &'a str,
-    order: FacetOrder,
+    pub order: FacetOrder,
     limit: usize,
     /// Whether only some values are accepted, as in a facet search.
     pub is_searched: bool,
 }
 
 impl<'a> FacetRequest<'a> {
-    /// With `merged_limit`, asks for the values that [`Facets::merge`] needs for exact counts.
-    /// `order` overrides the index's setting.
+    /// `order` and `limit` override the index's settings.
     pub fn new(
         index: &IndexView,
         path: &'a str,
         order: Option<FacetOrder>,
-        merged_limit: Option<usize>,
+        limit: Option<usize>,
     ) -> Self {
         let faceting = &index.settings().faceting;
         let order = order.unwrap_or_else(|| faceting.get_order(path));
-        let limit = match merged_limit {
-            // A value that is rare in each index may be among the most frequent of all.
-            Some(_) if order != FacetOrder::Alpha => usize::MAX,
-            limit => limit.unwrap_or(faceting.max_values_per_facet),
-        };
+        let limit = limit.unwrap_or(faceting.max_values_per_facet);
         Self { path, order, limit, is_searched: false }
     }
 
@@ -138,51 +123,20 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         })
     }
 
-    /// Returns the first `limit` values in `order` that are accepted, and the
-    /// numeric bounds of all values.
-    pub fn count_facet(
-        &self,
-        request: FacetRequest<'_>,
-        accept: Option<&dyn Fn(ColumnValue) -> bool>,
-    ) -> Result<Facet<'a>, ApiError> {
-        let FacetRequest { path, order, limit, .. } = request;
+    fn count_values(&self, request: FacetRequest<'_>) -> Result<ValueCounts<'a, 'm>, ApiError> {
         self.work.check_cancellation()?;
         if self.distinct.is_some() || self.sources.len() > 1 {
-            let mut counts = self.count_groups(request)?;
-            let numbers = counts.iter().filter_map(|entry| match entry.value.key {
-                ValueKey::Number(number) => Some(number),
-                ValueKey::String(_) => None,
-            });
-            let bounds = numbers.minmax().into_option();
-            counts.retain(|entry| accept.is_none_or(|accept| accept(entry.value)));
-            return Ok(Facet {
-                order,
-                values: select_values(counts.into_iter(), (order, limit), Some(self.work), |_| 0)?,
-                bounds,
-            });
+            return self.count_groups(request).map(ValueCounts::Groups);
         }
-        let value_limit = request.get_value_limit();
-        let mut counts = FacetCounts::default();
-        let mut fields = SmallVec::<[_; 8]>::new();
+        let (mut counts, mut fields) = (FacetCounts::default(), Vec::new());
         for (segment, matches, filter) in self.iterate_segments() {
             if matches.count_documents() > 0 {
-                let field = Filter::open_field(filter, segment, path);
-                matches.count_facet(&field, value_limit, &mut counts);
-                fields.push((field, matches));
+                let field = Filter::open_field(filter, segment, request.path);
+                matches.count_facet(&field, request.get_value_limit(), &mut counts);
+                fields.extend(field.is_multi_valued().then_some((field, matches)));
             }
         }
-        let count_overlap = |values: [ColumnValue<'a>; 2]| {
-            (fields.iter())
-                .map(|(field, matches)| field.count_overlap(values, || matches.get_documents()))
-                .sum()
-        };
-        let values = select_values(
-            counts.iterate_values(accept),
-            (order, limit),
-            Some(self.work),
-            count_overlap,
-        )?;
-        Ok(Facet { order, values, bounds: counts.get_numeric_bounds() })
+        Ok(ValueCounts::Documents(counts, fields))
     }
 
     /// A document's group is its smallest value at `distinct`. One without a value is a group by
@@ -211,15 +165,13 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         self.iterate_segments().map(list_segment).collect()
     }
 
-    /// Returns every value in ascending order, with the number of groups that have it.
-    fn count_groups(&self, request: FacetRequest<'_>) -> Result<Vec<ValueCount<'a>>, ApiError> {
+    /// Returns every value in ascending order, with the groups that have it.
+    fn count_groups(&self, request: FacetRequest<'_>) -> Result<Vec<ValueGroups<'a>>, ApiError> {
         if self.groups.get().is_none() {
             let groups = self.list_groups()?;
             self.groups.get_or_init(|| groups);
         }
-        // A facet search returns only strings.
-        let mut interner =
-            ValueInterner::new(self.work, true).unite_facet_keys(!request.is_searched);
+        let mut interner = ValueInterner::new(self.work, true);
         let mut members = GroupSets::default();
         for ((segment, _, filter), (ordinals, groups)) in
             self.iterate_segments().zip(self.groups.get().into_iter().flatten())
@@ -229,115 +181,110 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 members.add_group(id, groups[position]);
             })?;
         }
-        let counts = interner.into_spellings().into_iter().zip(members.count_groups());
-        let counts = counts.map(|(value, count)| ValueCount { value, count });
-        Ok(counts.sorted_unstable_by_key(|entry| entry.value).collect())
+        let values = interner.into_spellings().into_iter().zip(members.into_sets());
+        Ok(values.sorted_unstable_by_key(|(value, _)| *value).collect())
     }
 }
 
-/// Sums the counts of equal values of an ascending sequence, and returns the first `limit` in
-/// `order`. The smallest spelling of a value represents it. `count_overlap` returns how many
-/// documents were counted both for a number and for the string with its text.
-fn select_values<'a>(
-    counts: impl Iterator<Item = ValueCount<'a>>,
-    (order, limit): (FacetOrder, usize),
-    work: Option<&WorkContext>,
-    count_overlap: impl Fn([ColumnValue<'a>; 2]) -> u64,
-) -> Result<Vec<ValueCount<'a>>, WorkError> {
-    let (mut values, mut charged_count) = (Vec::<ValueCount<'a>>::new(), MIN_DROPPED_VALUE_COUNT);
-    let keep_first = |values: &mut Vec<ValueCount>| {
-        if order != FacetOrder::Alpha {
-            values.sort_by_key(|entry| Reverse(entry.count));
-        }
-        values.truncate(limit);
-    };
-    let mut corrected_key = None;
-    for next in counts {
-        let mut equal_keys = values
-            .iter_mut()
-            .rev()
-            .take_while(|entry| entry.value.key == next.value.key)
-            .peekable();
-        let is_new_key = equal_keys.peek().is_none();
-        // A number and a string with the same text would be duplicate keys of the response.
-        let equal_entry =
-            equal_keys.find(|entry| match (entry.value.key, entry.value.normalized) {
-                (ValueKey::String(_), _) => true,
-                (_, text) if text == next.value.normalized => true,
-                (ValueKey::Number(_), text) => {
-                    text.is_empty() && next.value.get_facet_key().normalized.is_empty()
-                }
-            });
-        if let Some(entry) = equal_entry {
-            entry.count += next.count;
-            if entry.value.normalized.is_empty()
-                && !next.value.normalized.is_empty()
-                && corrected_key.replace(next.value.key) != Some(next.value.key)
-            {
-                work.map_or(Ok(()), WorkContext::check_cancellation)?;
-                entry.count -= count_overlap([entry.value, next.value]);
-            }
-        } else if is_new_key && order == FacetOrder::Alpha && values.len() >= limit {
-            break;
-        } else {
-            if is_new_key
-                && values.len() >= limit.saturating_mul(2).saturating_add(MIN_DROPPED_VALUE_COUNT)
-            {
-                keep_first(&mut values);
-            }
-            values.push(next);
-        }
-        if let Some(work) = work.filter(|_| values.len() > charged_count) {
-            work.charge_units(MIN_DROPPED_VALUE_COUNT as u64 * RETAINED_VALUE_UNITS)?;
-            charged_count += MIN_DROPPED_VALUE_COUNT;
-        }
-    }
-    keep_first(&mut values);
-    Ok(values)
+type ValueGroups<'a> = (ColumnValue<'a>, Bitmap);
+
+/// What one [`FacetCounter`] has found for one facet.
+enum ValueCounts<'a, 'm> {
+    /// With the fields in which a document can have several values, and their matches.
+    Documents(FacetCounts<'a>, Vec<(FieldView<'a>, &'m MatchSet<'a>)>),
+    Groups(Vec<ValueGroups<'a>>),
 }
 
-fn unite_bounds(bounds: impl Iterator<Item = (Number, Number)>) -> Option<(Number, Number)> {
-    bounds.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+impl<'a> ValueCounts<'a, '_> {
+    /// Iterates in ascending order.
+    fn iterate_values(&self) -> impl Iterator<Item = ValueCount<'a>> {
+        match self {
+            Self::Documents(counts, _) => Either::Left(counts.iterate_values()),
+            Self::Groups(values) => Either::Right(
+                values
+                    .iter()
+                    .map(|(value, it)| ValueCount { value: *value, count: it.cardinality() }),
+            ),
+        }
+    }
+
+    /// Returns how many documents or groups count for both `values`.
+    fn count_overlap(&self, values: [ColumnValue<'a>; 2]) -> u64 {
+        match self {
+            Self::Documents(_, fields) => (fields.iter())
+                .map(|(field, matches)| field.count_overlap(values, matches.get_documents()))
+                .sum(),
+            Self::Groups(groups) => {
+                let [left, right] = values.map(|value| {
+                    groups
+                        .binary_search_by_key(&value.get_identity(), |it| it.0.get_identity())
+                        .ok()
+                });
+                left.zip(right)
+                    .map_or(0, |(left, right)| groups[left].1.and_cardinality(&groups[right].1))
+            }
+        }
+    }
+
+    fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
+        match self {
+            Self::Documents(counts, _) => counts.get_numeric_bounds(),
+            Self::Groups(values) => {
+                let numbers = values.iter().filter_map(|(value, _)| match value.key {
+                    ValueKey::Number(number) => Some(number),
+                    ValueKey::String(_) => None,
+                });
+                numbers.minmax().into_option()
+            }
+        }
+    }
+}
+
+impl<'a> Facet<'a> {
+    /// Adds the counts of `counters`, which have no document or group in common. Returns the first
+    /// values that are accepted, and the numeric bounds of all values.
+    pub fn compute(
+        counters: &[FacetCounter<'a, '_>],
+        request: FacetRequest<'_>,
+        accept: Option<&dyn Fn(ColumnValue) -> bool>,
+    ) -> Result<Self, ApiError> {
+        let parts: SmallVec<[_; 1]> =
+            counters.iter().map(|counter| counter.count_values(request)).try_collect()?;
+        let count_overlap = |values| parts.iter().map(|part| part.count_overlap(values)).sum();
+        let selection = ValueSelection {
+            order: request.order,
+            limit: request.limit,
+            accept,
+            count_overlap: &count_overlap,
+            work: counters[0].work,
+        };
+        let values = match &parts[..] {
+            [ValueCounts::Documents(counts, _)] => selection.select_values(counts.iterate_values()),
+            parts => selection.select_values(
+                parts
+                    .iter()
+                    .map(ValueCounts::iterate_values)
+                    .kmerge_by(|left, right| left.value < right.value),
+            ),
+        }?;
+        let bounds = (parts.iter().filter_map(ValueCounts::get_numeric_bounds))
+            .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+        Ok(Self { values, bounds })
+    }
 }
 
 impl<'a> Facets<'a> {
     pub fn compute(
-        counter: &FacetCounter<'a, '_>,
+        counters: &[FacetCounter<'a, '_>],
         facets: &[FacetRequest<'a>],
     ) -> Result<Self, ApiError> {
-        let compute_facet = |&it: &FacetRequest<'a>| Ok((it.path, counter.count_facet(it, None)?));
+        let compute_facet =
+            |&it: &FacetRequest<'a>| Ok((it.path, Facet::compute(counters, it, None)?));
         facets.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 
-    pub fn insert_facet(&mut self, path: &'a str, facet: Facet<'a>) {
-        self.0.insert(path, facet);
-    }
-
-    /// Merges the facets of several indexes, keeping `limit` values of each.
-    pub fn merge(inputs: impl Iterator<Item = Self>, limit: usize) -> Result<Self, ApiError> {
-        let mut merged = Self::default();
-        for (path, facet) in inputs.flat_map(|facets| facets.0) {
-            let target = merged.0.entry(path).or_insert(Facet {
-                order: facet.order,
-                values: Vec::new(),
-                bounds: None,
-            });
-            if target.order != facet.order {
-                let message = format!(
-                    "Inside `.federation.facetsByIndex`: Inconsistent order for values in facet `{path}`. \
-                     Remove `federation.mergeFacets`, or use one `faceting.sortFacetValuesBy` in all indexes."
-                );
-                return Err(ApiError::new(ErrorCode::InvalidMultiSearchFacetOrder, message));
-            }
-            target.values.extend(facet.values);
-            target.bounds = unite_bounds(target.bounds.into_iter().chain(facet.bounds));
-        }
-        for facet in merged.0.values_mut() {
-            facet.values.sort_by_key(|entry| entry.value);
-            facet.values =
-                select_values(facet.values.iter().copied(), (facet.order, limit), None, |_| 0)?;
-        }
-        Ok(merged)
+    pub fn append_facets(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
     }
 
     /// Writes the distributions and the statistics as two members of an object.

@@ -6,10 +6,10 @@ use croaring::Bitmap;
 use lockstep_index::IndexView;
 use lockstep_index::columns::MatchSet;
 use lockstep_index::filter::Filter;
-use lockstep_types::{ApiError, WorkContext, WorkError};
+use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
 
 use crate::distinct::count_distinct;
-use crate::facets::{Facet, FacetCounter, FacetRequest, FacetSource, Facets};
+use crate::facets::{FacetCounter, FacetRequest, FacetSource, Facets};
 
 /// The documents that the queries of one index match.
 pub(crate) struct IndexMatches<'a, 'f> {
@@ -114,41 +114,42 @@ impl<'a> IndexMatches<'a, '_> {
     }
 }
 
-/// Returns the facets of each of `indexes`. With `shares_groups`, a value of the distinct attribute
-/// is one group in all of them, and the first index with a facet gets the counts of all.
+/// Returns the facets of all `indexes` together. With `shares_groups`, a value of the distinct attribute
+/// is one group in all of them.
 pub(crate) fn count_facets<'a>(
     indexes: &[&IndexMatches<'a, '_>],
     shares_groups: bool,
     work: &WorkContext,
-) -> Result<Vec<Facets<'a>>, ApiError> {
-    let mut members_by_path = BTreeMap::<_, Vec<_>>::new();
+) -> Result<Facets<'a>, ApiError> {
+    let mut members_by_path = BTreeMap::new();
     for (position, index) in indexes.iter().enumerate() {
-        for facet in index.facets {
-            let depends_on_elements = may_depend_on_elements(facet) && !index.restricted.is_empty();
-            let key = (facet.path, (!shares_groups).then_some(position));
-            members_by_path.entry(key).or_default().push(((position, depends_on_elements), *facet));
-        }
-    }
-    let mut results = Vec::from_iter(indexes.iter().map(|_| Facets::default()));
-    // A counter keeps the groups of its documents, which the next facet mostly shares.
-    let mut facets = Vec::from_iter(
-        members_by_path
-            .into_values()
-            .map(|members| members.into_iter().unzip::<_, _, Vec<_>, Vec<_>>()),
-    );
-    facets.sort_by(|left, right| left.0.cmp(&right.0));
-    for facets in facets.chunk_by(|left, right| left.0 == right.0) {
-        let members = &facets[0].0;
-        let sources = members.iter().flat_map(|&(position, it)| indexes[position].list_sources(it));
-        let counter =
-            FacetCounter::from_sources(sources.collect(), indexes[members[0].0].distinct, work);
-        for (_, requests) in facets {
-            let mut counted = Some(counter.count_facet(requests[0], None)?);
-            for (&(position, _), &request) in members.iter().zip(requests) {
-                let facet = counted.take().unwrap_or_else(|| Facet::create_empty(request));
-                results[position].insert_facet(request.path, facet);
+        for &facet in index.facets {
+            let (first, members) = members_by_path.entry(facet.path).or_insert((facet, Vec::new()));
+            if first.order != facet.order {
+                let message = format!(
+                    "Inside `.federation.facetsByIndex`: Inconsistent order for values in facet `{}`. \
+                     Remove `federation.mergeFacets`, or use one `faceting.sortFacetValuesBy` in all indexes.",
+                    facet.path
+                );
+                return Err(ApiError::new(ErrorCode::InvalidMultiSearchFacetOrder, message));
             }
+            members
+                .push((position, may_depend_on_elements(&facet) && !index.restricted.is_empty()));
         }
     }
-    Ok(results)
+    // A counter keeps the groups of its documents, so the facets of the same sources share it.
+    let mut facets_by_members = BTreeMap::<_, Vec<_>>::new();
+    for (facet, members) in members_by_path.into_values() {
+        facets_by_members.entry(members).or_default().push(facet);
+    }
+    let create_counter = |members: &[(usize, bool)]| {
+        let sources = members.iter().flat_map(|&(position, it)| indexes[position].list_sources(it));
+        FacetCounter::from_sources(sources.collect(), indexes[members[0].0].distinct, work)
+    };
+    let mut result = Facets::default();
+    for (members, facets) in facets_by_members {
+        let counters = members.chunk_by(|_, _| shares_groups).map(create_counter);
+        result.append_facets(Facets::compute(&Vec::from_iter(counters), &facets)?);
+    }
+    Ok(result)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
 use itertools::Itertools;
-use lockstep_index::columns::FieldView;
+use lockstep_index::columns::{ColumnValue, FieldView};
 use lockstep_index::filter::WorkScale;
 use lockstep_index::{IndexView, RankingRule, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext, WorkError};
@@ -13,8 +13,8 @@ use serde_json::json;
 
 use crate::distinct::{RECORDED_VALUE_UNITS, ROUND_GROWTH, charge_values, rank_remaining};
 use crate::facet_paths::resolve_facet_paths;
-use crate::facets::{FacetRequest, Facets};
-use crate::federated_matches::{MatchCollector, count_facets};
+use crate::facets::FacetRequest;
+use crate::federated_matches::{IndexMatches, MatchCollector, count_facets};
 use crate::hits::HitWriter;
 use crate::json::{write_key, write_member, write_separator};
 use crate::plan::{QueryResult, QueryScope, RequestContext, plan_query};
@@ -74,8 +74,8 @@ struct RankedQuery<'a> {
 
 struct MergedHits<'a> {
     hits: Vec<FederatedHit<'a>>,
-    /// How many documents were removed for a hit of another index.
-    removed_count: usize,
+    /// By index, the groups that were removed for a hit of another index.
+    removed_groups: HashMap<&'a str, HashSet<ColumnValue<'a>>>,
     /// Present if only this many of `hits` are final, because a document that its query omitted may
     /// be the next. That takes a document with several values of the distinct attribute.
     final_count: Option<usize>,
@@ -128,15 +128,7 @@ fn execute_federation<'a>(
         let mut hit_count = count_hits(index);
         if merges_all_hits {
             // Ranking is charged by the hits that it is asked for, so the matches are counted first.
-            let scope = QueryScope {
-                hit_range: 0..0,
-                needs_exact_total: true,
-                facets: None,
-                distinct: None,
-            };
-            hit_count = run_query(context, (index, &query.index_uid), &query.request, &scope)
-                .map_err(add_context)?
-                .total_hits;
+            hit_count = count_matches(context, (index, query), None).map_err(add_context)?;
         }
         let scope = QueryScope {
             hit_range: 0..hit_count,
@@ -150,7 +142,21 @@ fn execute_federation<'a>(
         (collectors.entry(query.index_uid.as_str()))
             .or_insert_with(|| MatchCollector::new(index, distinct, facets, is_shared))
             .add_query(query.request.filter.as_ref(), std::mem::take(&mut result.matches));
-        let omits_duplicates = !has_mixed_distinct && can_share_groups(query);
+        let omits_duplicates = can_share_groups(query);
+        // If the merge removes a hit with several values, the duplicates of each can become hits.
+        let has_several_values = |path, hit: &RankedHit<'_>| {
+            let field = FieldView::new(&index.segments()[hit.segment], path);
+            field.iterate_values(hit.ordinal).nth(1).is_some()
+        };
+        if let Some((path, ranking)) = distinct.zip(result.ranking.as_ref())
+            && omits_duplicates
+            && !(is_shared || merges_all_hits)
+            && result.total_hits < index.settings().pagination.max_total_hits
+            && ranking.hits.iter().any(|hit| has_several_values(path, hit))
+        {
+            result.total_hits =
+                count_matches(context, (index, query), distinct).map_err(add_context)?;
+        }
         let is_truncated = omits_duplicates
             && !merges_all_hits
             && hit_count < index.settings().pagination.max_total_hits
@@ -167,12 +173,12 @@ fn execute_federation<'a>(
     check_sort_compatibility(&results)?;
 
     let matches = BTreeMap::from_iter(collectors.into_iter().map(|(uid, it)| (uid, it.finish())));
-    let faceted = Vec::from_iter(facet_paths.iter().map(|(index_uid, _)| &matches[index_uid]));
-    let shares_groups = federation.distinct.is_some() && federation.merged_facet_limit.is_some();
-    let facets = count_facets(&faceted, shares_groups, context.work)?;
-    let facets = facet_paths.iter().map(|(index_uid, _)| *index_uid).zip(facets).collect();
     let mut merged = merge_hits(&results, federation, merged_count, context.work)?;
-    let (removed_count, is_reranked) = (merged.removed_count, merged.final_count.is_some());
+    if has_mixed_distinct && merged.final_count.is_some() {
+        let message = "Inside `.queries`: A hit has several values of its `distinct` attribute, which \
+                       needs the same `distinct` in all queries of an index. Use `federation.distinct`.";
+        return Err(ApiError::new(ErrorCode::InvalidMultiSearchDistinct, message));
+    }
     let mut growth = 1_usize;
     while let Some(final_count) = merged.final_count {
         let final_hits = merged.hits.into_iter().take(final_count);
@@ -183,23 +189,20 @@ fn execute_federation<'a>(
         rerank_queries(context, &mut results, federation, &final_hits, (merged_count, growth))?;
         merged = merge_hits(&results, federation, merged_count, context.work)?;
     }
-    let hits = merged.hits;
-    let mut total_hits = 0_usize;
-    for RankedQuery { query, index, result, .. } in
-        results.iter().unique_by(|it| &it.query.index_uid)
-    {
-        total_hits = total_hits.saturating_add(match query_counts[&query.index_uid] {
-            _ if merges_all_hits => index.settings().pagination.max_total_hits,
+    let MergedHits { hits, removed_groups, .. } = merged;
+    let count_index_hits = |RankedQuery { query, index, result, .. }: &RankedQuery<'_>| {
+        let count = match query_counts[&query.index_uid] {
             1 => result.total_hits,
             _ => matches[&*query.index_uid].count_hits(context.work)?,
-        });
-    }
-    let total_hits = if merges_all_hits {
-        total_hits.min(hits.len())
-    } else if is_reranked && hits.len() < merged_count {
-        hits.len()
-    } else {
-        total_hits.saturating_sub(removed_count)
+        };
+        let is_capped = count == index.settings().pagination.max_total_hits;
+        let removed = removed_groups.get(&*query.index_uid).filter(|_| !is_capped);
+        Ok(count.saturating_sub(removed.map_or(0, HashSet::len)))
+    };
+    let total_hits = match hits.len() < merged_count {
+        true => hits.len(),
+        false => (results.iter().unique_by(|it| &it.query.index_uid).map(count_index_hits))
+            .sum::<Result<usize, WorkError>>()?,
     };
     // With `offset` and `limit`, each query of an index can give `maxTotalHits` hits.
     let total_hits = total_hits.max(hits.len().min(hit_range.end));
@@ -233,9 +236,20 @@ fn execute_federation<'a>(
     }
     output.push(b']');
     write_pagination(federation.pagination, total_hits, output);
-    write_facets(facets, federation.merged_facet_limit, output)?;
+    let faceted = facet_paths.iter().map(|(index_uid, _)| (*index_uid, &matches[index_uid]));
+    write_facets(faceted.collect(), federation, context.work, output)?;
     finish_response(start_time, results.iter().any(|ranked| ranked.result.is_degraded), output);
     Ok(vec![SearchSummary { total_hits, duration: start_time.elapsed() }; queries.len()])
+}
+
+/// Returns the number of matches of `query`, or with `distinct` of their groups, up to `maxTotalHits`.
+fn count_matches<'a>(
+    context: &mut RequestContext<'a>,
+    (index, query): (&'a IndexView, &'a IndexQuery),
+    distinct: Option<&'a str>,
+) -> Result<usize, ApiError> {
+    let scope = QueryScope { hit_range: 0..0, needs_exact_total: false, facets: None, distinct };
+    Ok(run_query(context, (index, &query.index_uid), &query.request, &scope)?.total_hits)
 }
 
 /// Whether the queries of some index differ in their distinct attribute. That index has no common
@@ -369,8 +383,8 @@ fn merge_hits<'a>(
             rule_scores: ranking.get_rule_scores(hit),
         }))
     });
-    let (mut seen_documents, mut seen_values, mut removed_count) =
-        (HashSet::new(), HashMap::new(), 0);
+    let (mut seen_documents, mut seen_values, mut removed_groups) =
+        (HashSet::new(), HashMap::new(), HashMap::<_, HashSet<_>>::new());
     let (shares_groups, mut hit_counts) = (federation.distinct.is_some(), HashMap::new());
     let (mut kept_documents, mut query_hit_counts) = (HashSet::new(), vec![0; results.len()]);
     let (mut hits, mut final_count) = (Vec::new(), None);
@@ -406,7 +420,11 @@ fn merge_hits<'a>(
                 Vec::from_iter(field.iterate_values(ordinal).map(|it| (scope, it.get_identity())));
             charge_values(work, values.len(), RECORDED_VALUE_UNITS)?;
             if let Some(&index_uid) = values.iter().find_map(|value| seen_values.get(value)) {
-                removed_count += usize::from(index_uid != &query.index_uid);
+                if let [(_, value)] = values[..]
+                    && index_uid != &query.index_uid
+                {
+                    removed_groups.entry(&*query.index_uid).or_default().insert(value);
+                }
                 if ranked.omits_duplicates
                     && values.len() > 1
                     && !values.iter().all(|value| seen_values.contains_key(value))
@@ -421,7 +439,7 @@ fn merge_hits<'a>(
         *hit_count += 1;
         hits.push(federated);
     }
-    Ok(MergedHits { hits, removed_count, final_count })
+    Ok(MergedHits { hits, removed_groups, final_count })
 }
 
 impl FederatedHit<'_> {
@@ -473,24 +491,26 @@ fn resolve_paths_by_index<'a>(
 }
 
 fn write_facets(
-    facets: Vec<(&str, Facets<'_>)>,
-    merged_limit: Option<usize>,
+    indexes: Vec<(&str, &IndexMatches<'_, '_>)>,
+    federation: &Federation,
+    work: &WorkContext,
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
-    if facets.is_empty() {
+    if indexes.is_empty() {
         return Ok(());
     }
-    if let Some(limit) = merged_limit {
-        let merged = Facets::merge(facets.into_iter().map(|(_, facets)| facets), limit)?;
-        merged.write_members("facetDistribution", "facetStats", output);
+    if federation.merged_facet_limit.is_some() {
+        let matches = Vec::from_iter(indexes.into_iter().map(|(_, matches)| matches));
+        let facets = count_facets(&matches, federation.distinct.is_some(), work)?;
+        facets.write_members("facetDistribution", "facetStats", output);
         return Ok(());
     }
     write_key(output, "facetsByIndex");
     output.push(b'{');
-    for (index_uid, facets) in facets {
+    for (index_uid, matches) in indexes {
         write_key(output, index_uid);
         output.push(b'{');
-        facets.write_members("distribution", "stats", output);
+        count_facets(&[matches], false, work)?.write_members("distribution", "stats", output);
         output.push(b'}');
     }
     output.push(b'}');

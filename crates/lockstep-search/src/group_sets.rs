@@ -34,9 +34,9 @@ impl GroupSets {
         self.pending_count = 0;
     }
 
-    /// Iterates over the number of groups of each value.
-    pub fn count_groups(mut self) -> impl Iterator<Item = u64> {
+    /// Returns the groups of each value.
+    pub fn into_sets(mut self) -> Vec<Bitmap> {
         self.insert_pending();
-        self.sets.into_iter().map(|set| set.cardinality())
+        self.sets
     }
 }

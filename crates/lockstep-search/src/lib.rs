@@ -8,6 +8,7 @@ mod distinct;
 mod documents;
 mod facet_paths;
 mod facet_search;
+mod facet_values;
 mod facets;
 mod federated_matches;
 mod federation;

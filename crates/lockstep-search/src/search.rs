@@ -79,7 +79,11 @@ pub(crate) fn write_search<'a>(
             (request.filter.as_ref(), scope.distinct),
             work,
         );
-        Facets::compute(&counter, facets)?.write_members("facetDistribution", "facetStats", output);
+        Facets::compute(&[counter], facets)?.write_members(
+            "facetDistribution",
+            "facetStats",
+            output,
+        );
         crate::response_size::check_response_size(output)?;
     }
     finish_response(start_time, result.is_degraded, output);

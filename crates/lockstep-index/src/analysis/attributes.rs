@@ -165,6 +165,11 @@ pub(crate) fn get_title_priority(
         .or_else(|| (!split_path_words(path).iter().any(is_foreign)).then_some(None))
 }
 
+/// Whether a string at `path` is a title because of its name or of `searchableAttributes`.
+pub fn is_title_attribute(settings: &Settings, path: &str) -> bool {
+    get_title_priority(settings, find_fallback_title(settings), path).flatten().is_some()
+}
+
 /// The name under which the text index stores the searchable `path`. An object that is keyed by
 /// part number would add a field for each document, so such keys share one.
 pub(crate) fn get_field_name<'a>(settings: &Settings, path: &'a str) -> Cow<'a, str> {

@@ -22,6 +22,7 @@ mod tokenizer;
 
 pub use attributes::{
     ANY_KEY_SUFFIX, AttributeRole, create_path_suffix_term, is_category_attribute,
+    is_title_attribute,
 };
 pub(crate) use attributes::{
     find_fallback_title, get_field_name, get_title_priority, has_part_number_name,

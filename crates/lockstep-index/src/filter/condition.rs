@@ -134,6 +134,12 @@ impl Literal {
     }
 }
 
+/// Returns the JSON number that equals `text` in quotes.
+pub fn find_equal_number(text: &str) -> Option<Number> {
+    let literal = Literal::new(text, true);
+    literal.number.filter(|_| !literal.is_identifier)
+}
+
 impl Condition {
     pub fn from_prefix(text: &str) -> Self {
         Self::StartsWith(normalize_facet_text(text), AccentRule::Exact)

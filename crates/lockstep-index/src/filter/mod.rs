@@ -22,6 +22,7 @@ use serde_json::Value;
 use self::bind::Binder;
 pub use self::budget::WorkScale;
 use self::condition::Condition;
+pub use self::condition::find_equal_number;
 pub use self::deletion::{
     check_deletion_filter, check_version_2_deletion, evaluate_deletion_filter,
     parse_deletion_filter,

@@ -51,12 +51,12 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
         builder.add_joins(index);
         builder.add_synonyms(index);
     }
-    for term in &text.negations {
-        builder.add_phrase(
-            Coverage { is_negated: true, ..Coverage::default() },
-            Verbatim,
-            builder.get_phrase(term),
-        );
+    for (negation, parts) in (0..).zip(&text.negations) {
+        for (part, term) in (0..).zip(parts) {
+            let negation_part = (negation, part);
+            let coverage = Coverage { is_negated: true, negation_part, ..Coverage::default() };
+            builder.add_phrase(coverage, Verbatim, builder.get_phrase(term));
+        }
     }
     builder.add_last_stop_word();
     builder.add_title();

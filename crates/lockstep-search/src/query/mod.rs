@@ -115,6 +115,8 @@ pub struct Coverage {
     /// The title or a part number equals the query.
     pub is_whole_query: bool,
     pub is_negated: bool,
+    /// The index of a negation, and that of its part. Hard separators divide a phrase into parts.
+    pub negation_part: (u16, u16),
     /// The key lacks the end of a long part number, so a match may be another part.
     pub is_truncated: bool,
     /// Terms beside a short part number that could be groups of a longer one. The match counts only
@@ -206,7 +208,8 @@ pub struct QueryText<'a> {
     options: QueryOptions<'a>,
     tokens: TokenList,
     terms: Vec<Term>,
-    negations: Vec<Term>,
+    /// The parts of each negation.
+    negations: Vec<Vec<Term>>,
     minor_words: Vec<String>,
     budget: WordBudget,
 }
@@ -277,7 +280,10 @@ impl<'a> QueryText<'a> {
     }
 
     fn is_negated(&self, token: usize) -> bool {
-        self.negations.iter().any(|term| (term.first_token..=term.last_token).contains(&token))
+        self.negations
+            .iter()
+            .flatten()
+            .any(|term| (term.first_token..=term.last_token).contains(&token))
     }
 
     fn get_word(&self, token: usize) -> &str {

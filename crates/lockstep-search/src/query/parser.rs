@@ -8,11 +8,18 @@ use super::{MAX_TERM_COUNT, QueryOptions, QueryText, Term, TermKind, WordBudget}
 const MAX_QUERY_BYTES: usize = 32 << 10;
 
 /// The tokens of a phrase or negation that has not ended yet.
-#[derive(Clone, Copy)]
 struct Group {
     is_quoted: bool,
     is_negated: bool,
-    term: Option<Term>,
+    /// Hard separators divide a phrase into parts. A document has the phrase if it has all of them.
+    parts: Vec<Term>,
+    starts_part: bool,
+}
+
+impl Group {
+    fn new(is_quoted: bool, is_negated: bool) -> Self {
+        Self { is_quoted, is_negated, parts: Vec::new(), starts_part: true }
+    }
 }
 
 struct Parser<'a> {
@@ -60,7 +67,7 @@ impl Parser<'_> {
     /// Reads the text from `start` to the token `next`.
     fn read_separators(&mut self, start: usize, next: Token<'_>) {
         let text = self.parsed.text;
-        if self.group.is_some_and(|group| !group.is_quoted && next.gap >= Gap::Space) {
+        if self.group.as_ref().is_some_and(|group| !group.is_quoted && next.gap >= Gap::Space) {
             self.close_group();
         }
         let is_minus_before = |end: usize| {
@@ -68,22 +75,18 @@ impl Parser<'_> {
             before.is_some_and(|before| before.is_empty() || before.ends_with(char::is_whitespace))
         };
         for (offset, _) in text[start.min(next.start)..next.start].match_indices('"') {
-            let was_quoted = self.close_group().is_some_and(|group| group.is_quoted);
+            let was_quoted = self.close_group();
             // A quote directly after a digit is an inch mark, unless it closes a phrase.
             if !was_quoted && !text[..start + offset].ends_with(char::is_numeric) {
-                self.group = Some(Group {
-                    is_quoted: true,
-                    is_negated: is_minus_before(start + offset),
-                    term: None,
-                });
+                self.group = Some(Group::new(true, is_minus_before(start + offset)));
             }
         }
-        if next.gap == Gap::Hard && self.group.is_some_and(|group| group.term.is_some()) {
-            self.group = self.close_group().map(|group| Group { term: None, ..group });
+        if let Some(group) = &mut self.group {
+            group.starts_part |= next.gap == Gap::Hard;
         }
         // A minus before a digit belongs to a size, as in `-6 AN`.
         if self.group.is_none() && next.kind != TokenKind::Number && is_minus_before(next.start) {
-            self.group = Some(Group { is_quoted: false, is_negated: true, term: None });
+            self.group = Some(Group::new(false, true));
         }
         self.gap = self.gap.max(next.gap);
     }
@@ -103,10 +106,14 @@ impl Parser<'_> {
             if token.kind == TokenKind::StopWord {
                 return;
             } else if self.parsed.budget.try_spend(1) {
-                group.term.get_or_insert(term).last_token = index;
+                let starts_part = std::mem::take(&mut group.starts_part);
+                match group.parts.last_mut().filter(|_| !starts_part) {
+                    Some(part) => part.last_token = index,
+                    None => group.parts.push(term),
+                }
             } else if group.is_negated {
                 // The start of a negation would remove documents that the whole one keeps.
-                group.term = None;
+                group.parts.clear();
             }
             return;
         }
@@ -159,13 +166,16 @@ impl Parser<'_> {
         self.gap = Gap::None;
     }
 
-    fn close_group(&mut self) -> Option<Group> {
-        let group = self.group.take()?;
-        match group.term {
-            Some(term) if group.is_negated => self.parsed.negations.push(term),
-            Some(term) => self.push_term(term),
-            None => {}
+    /// Returns whether a quoted group was open.
+    fn close_group(&mut self) -> bool {
+        let Some(Group { is_quoted, is_negated, parts, .. }) = self.group.take() else {
+            return false;
+        };
+        if !is_negated {
+            parts.into_iter().for_each(|part| self.push_term(part));
+        } else if !parts.is_empty() {
+            self.parsed.negations.push(parts);
         }
-        Some(group)
+        is_quoted
     }
 }

@@ -29,7 +29,8 @@ fn render_query(text: &str, word_budget: usize) -> String {
         let words = if term.first_token < term.last_token { format!("[{words}]") } else { words };
         words + if term.is_prefix { "*" } else { "" }
     };
-    let negations = parsed.negations.iter().map(|term| format!("-{}", render_term(term)));
+    let negations = (parsed.negations.iter())
+        .map(|parts| format!("-{}", parts.iter().map(render_term).join("&")));
     let degraded = parsed.build_query().is_degraded.then(|| "degraded".to_owned());
     parsed.terms.iter().map(render_term).chain(negations).chain(degraded).join(" ")
 }
@@ -47,6 +48,7 @@ fn parser_reads_phrases_negations_codes_and_inch_marks() {
         ("hose -6 AN -f-150", "hose 6 an -[f 150]"),
         ("\"set of pads\" -\"rear axle", "[set of pads] -[rear axle]"),
         ("\"a. b\"", "a b"),
+        ("-\"a. b c\" -d", "-a&[b c] -d"),
         ("1/4\" drive", "1/4 drive*"),
         ("\"size 4\" drive", "[size 4] drive*"),
         ("M8x30 10mm h1", "[m 8] x 30 10 mm [h 1]*"),
@@ -60,6 +62,7 @@ fn parser_reads_phrases_negations_codes_and_inch_marks() {
 fn exceeding_a_limit_degrades_the_query() {
     assert_eq!(render_query("a \"b c\" -d", 3), "a [b c] -d");
     assert_eq!(render_query("a \"b c\" -d", 2), "a [b c] degraded");
+    assert_eq!(render_query("-a -\"b. c\"", 2), "-a degraded");
     let longest = ["x"; MAX_TERM_COUNT].join(" ");
     assert_eq!(render_query(&format!("{longest} "), 0), longest);
     assert_eq!(render_query(&format!("{longest} y"), 0), longest + " degraded");

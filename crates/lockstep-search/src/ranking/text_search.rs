@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language};
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language, is_title_attribute};
 use lockstep_index::columns::{TextMatches, select_top_documents};
 use lockstep_index::filter::{Selection, SplitFilter};
 use lockstep_index::text::Field;
@@ -101,11 +101,15 @@ impl<'a> TextSearch<'a> {
             find_role,
             work,
         ));
+        let ignores_title_lengths = has_text && may_exclude_title(index, excluded);
         let create_set = |view| {
             let mut set = SourceSet::new(view, Arc::default(), nested_scalars.clone());
             if has_text {
                 set.roles = select_roles(index, view, request);
                 set.data_key_roles = select_data_key_roles(index, view, request);
+            }
+            if ignores_title_lengths {
+                set.ignore_title_lengths();
             }
             set
         };
@@ -279,6 +283,18 @@ impl<'a> TextSearch<'a> {
         }
         total
     }
+}
+
+/// Whether `excluded` may hide a title, whose length the other titles of its document share. It reads
+/// no segment, because their fields include those of deleted documents and so differ between replicas.
+fn may_exclude_title(index: &IndexView, excluded: &ExcludedAttributes) -> bool {
+    let settings = index.settings();
+    let may_exclude = |path: &str| excluded.contains(path) || excluded.may_contain_nested(path);
+    let paths = index.field_distribution().keys().chain(&settings.searchable_attributes);
+    !excluded.is_empty()
+        && (paths.filter(|path| *path != "*" && may_exclude(path)))
+            .flat_map(|path| ["", ".name", ".title"].map(|key| [path, key].concat()))
+            .any(|path| may_exclude(&path) && is_title_attribute(settings, &path))
 }
 
 /// The roles of the segment's fields, without those that `request` may not or does not search.

@@ -403,9 +403,7 @@ fn a_facet_search_matches_a_timestamp_as_it_is_written() {
     }
 }
 
-/// A known issue: see `journal/bug-facet-count-omits-equal-number.md`.
 #[test]
-#[should_panic(expected = "the count differs from the total")]
 fn the_count_of_a_spelled_number_equals_the_total_of_its_filter() {
     let engine = index_values(json!(["7.00", 7]));
     let response = engine.run_search(json!({"facets": ["value"]})).unwrap();

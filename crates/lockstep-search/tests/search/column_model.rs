@@ -362,5 +362,12 @@ pub fn count_facet(documents: &[&Value], path: &str, distinct: Option<&str>) -> 
         list_keys(document, path)
             .for_each(|key| groups.entry(key).or_default().extend([group.clone()]));
     }
-    groups.into_iter().map(|((.., text), groups)| (text, groups.len() as u64)).collect()
+    // A filter on a numeric string also matches the JSON number.
+    let numbers = groups.iter().filter(|((_, is_string, ..), _)| !is_string);
+    let numbers = BTreeMap::from_iter(numbers.map(|((number, ..), groups)| (number, groups)));
+    let counts = groups.iter().map(|((number, .., text), groups)| {
+        let count = numbers.get(number).map_or(groups.len(), |it| it.union(groups).count());
+        (text.clone(), count as u64)
+    });
+    counts.collect()
 }

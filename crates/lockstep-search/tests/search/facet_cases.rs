@@ -1,6 +1,7 @@
 //! Facets and facet searches over numbers.
 
-use serde_json::json;
+use lockstep_bench::workload::Random;
+use serde_json::{Value, json};
 
 use crate::harness::TestEngine;
 
@@ -94,4 +95,83 @@ fn a_few_distinct_arrays_give_an_exact_total_without_ranking_all_matches() {
     // Ranking all matches for each query would exceed the work budget.
     let queries = vec![json!({"indexUid": "parts", "hitsPerPage": 1}); 1000];
     engine.run_multi_search(json!({"queries": queries})).unwrap();
+}
+
+#[test]
+fn each_count_equals_the_total_of_the_filter_on_its_value() {
+    let values = json!([
+        7,
+        "7",
+        "7.00",
+        "007",
+        "7,00",
+        "$7",
+        "7.",
+        "+7",
+        7.5,
+        "7.5",
+        "7.50 EUR",
+        "7.50 eur",
+        12000,
+        "12E3",
+        "1.2E+04",
+        "12 000",
+        u64::MAX,
+        u64::MAX.to_string(),
+        "Bosch",
+        "BOSCH",
+        true,
+        "true",
+        "2026-06-01T00:30:00+02:00",
+        "2026-05-31T22:30:00Z",
+    ]);
+    let values = Vec::from_iter(values.as_array().unwrap());
+    for seed in 0..30 {
+        let (mut random, engine) = (Random::from_key(&[seed]), TestEngine::open(None));
+        let order = random.choose_item(&["alpha", "count"]);
+        for index_uid in ["parts", "other"] {
+            let settings = json!({"filterableAttributes": ["value", "group"],
+                "faceting": {"maxValuesPerFacet": random.choose_item(&[2, 100]), "sortFacetValuesBy": {"*": order}},
+                "distinctAttribute": random.sample_percent(30).then_some("group")});
+            for first_id in [0, 15] {
+                let documents = (first_id..first_id + 20).map(|id| {
+                    let value = Vec::from_iter((0..=seed % 3).map(|_| random.choose_item(&values)));
+                    json!({"id": id, "value": value, "group": random.sample_below(12)})
+                });
+                engine.add_index(index_uid, settings.clone(), documents.collect());
+            }
+        }
+        let check_count =
+            |value: &str, count: &Value, index_uids: &[&str], distinct: Option<&str>| {
+                let filter = format!("value = '{value}'");
+                let queries = Vec::from_iter(
+                    index_uids.iter().map(|it| json!({"indexUid": it, "filter": filter})),
+                );
+                let body =
+                    json!({"federation": {"page": 1, "distinct": distinct}, "queries": queries});
+                let total = &engine.run_multi_search(body.clone()).unwrap()["totalHits"];
+                assert_eq!(count, total, "seed {seed}: {body}");
+            };
+        let check_facet = |response: Value, index_uids: &[&str], distinct| {
+            let counts = response["facetDistribution"]["value"].as_object().unwrap();
+            assert!(counts.len() >= 2, "seed {seed}");
+            counts
+                .iter()
+                .for_each(|(value, count)| check_count(value, count, index_uids, distinct));
+        };
+        check_facet(engine.run_search(json!({"facets": ["value"]})).unwrap(), &["parts"], None);
+        for distinct in [None, Some("group")] {
+            let federation = json!({"distinct": distinct, "facetsByIndex": {"parts": ["value"], "other": ["value"]},
+                "mergeFacets": {"maxValuesPerFacet": random.choose_item(&[3, 100])}});
+            let body = json!({"federation": federation, "queries": [{"indexUid": "parts"}, {"indexUid": "other"}]});
+            check_facet(engine.run_multi_search(body).unwrap(), &["parts", "other"], distinct);
+        }
+        for query in ["", "7", "2026-06"] {
+            let response =
+                engine.run_facet_search(json!({"facetName": "value", "facetQuery": query}));
+            for hit in response.unwrap()["facetHits"].as_array().unwrap() {
+                check_count(hit["value"].as_str().unwrap(), &hit["count"], &["parts"], None);
+            }
+        }
+    }
 }

@@ -338,12 +338,63 @@ fn federated_distinct_on_arrays_equals_that_of_one_query() {
 }
 
 #[test]
-#[should_panic(expected = "document 2 shares no value with a hit")]
-fn a_removed_hit_removes_no_document_beside_a_query_with_another_distinct() {
-    let engine = create_site_engine(create_site_documents(&[1], &[&[1, 2], &[2]]), 1000);
+fn a_removed_hit_with_several_values_is_refused_beside_a_query_with_another_distinct() {
     let queries = [("north", Some("oem")), ("south", Some("oem")), ("west", None)].map(|(site, distinct)| {
         json!({"indexUid": "parts", "filter": format!("site = {site}"), "distinct": distinct})
     });
-    let response = engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
-    assert_eq!(get_ids(&response["hits"]), [0, 2], "document 2 shares no value with a hit");
+    let run_federation = |south_values| {
+        let engine = create_site_engine(create_site_documents(&[1], south_values), 1000);
+        engine.run_multi_search(json!({"federation": {}, "queries": queries}))
+    };
+    let error = run_federation(&[&[1, 2], &[2]]).unwrap_err();
+    assert_eq!(error.code, lockstep_types::ErrorCode::InvalidMultiSearchDistinct);
+    assert_eq!(get_ids(&run_federation(&[&[1], &[2, 3], &[3]]).unwrap()["hits"]), [0, 2]);
+}
+
+#[test]
+fn no_estimate_is_below_the_number_of_hits_of_all_pages() {
+    for seed in 0..60 {
+        let mut random = Random::from_key(&[seed]);
+        let (value_count, max_length) = (random.choose_item(&[4, 9, 20]), 2 + seed % 3);
+        let documents = (0..random.choose_item(&[4, 8, 24])).map(|id| {
+            let values = (0..random.sample_below(max_length)).map(|_| random.sample_below(value_count));
+            json!({"id": id, "oem": Vec::from_iter(values), "site": random.choose_item(&["north", "south"])})
+        });
+        let engine = create_site_engine(documents.collect(), 1000);
+        let sort = [random.choose_item(&["id:asc", "id:desc"])];
+        let create_query =
+            |index_uid, filter| json!({"indexUid": index_uid, "filter": filter, "sort": sort});
+        for queries in [
+            vec![create_query("parts", "")],
+            vec![create_query("north", ""), create_query("south", "")],
+            vec![
+                create_query("parts", "site = south"),
+                create_query("parts", "oem < 5"),
+                create_query("north", ""),
+            ],
+        ] {
+            let run_federation = |limit| {
+                let body =
+                    json!({"federation": {"distinct": "oem", "limit": limit}, "queries": queries});
+                engine.run_multi_search(body).unwrap()
+            };
+            let response = run_federation(100);
+            let hit_count = get_ids(&response["hits"]).len() as u64;
+            assert_eq!(response["estimatedTotalHits"], hit_count, "seed {seed}: {queries:?}");
+            for limit in 0..=hit_count {
+                let estimate = run_federation(limit)["estimatedTotalHits"].as_u64().unwrap();
+                assert!(estimate >= hit_count, "seed {seed}, limit {limit}: {queries:?}");
+                if let [query] = &queries[..] {
+                    let body = json!({"distinct": "oem", "limit": limit, "sort": query["sort"]});
+                    let total =
+                        engine.run_search(body).unwrap()["estimatedTotalHits"].as_u64().unwrap();
+                    // With one value in each document, the estimate is exact.
+                    assert!(
+                        total == hit_count || (total > hit_count && max_length > 2),
+                        "seed {seed}"
+                    );
+                }
+            }
+        }
+    }
 }

@@ -16,6 +16,7 @@ mod nested_numbers;
 mod parameters;
 mod part_numbers;
 mod query_limits;
+mod query_rules;
 mod relevance_cases;
 mod request_cost;
 mod samples;

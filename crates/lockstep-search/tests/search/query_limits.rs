@@ -53,7 +53,6 @@ fn a_truncated_part_number_degrades_the_answer_only_if_it_matches() {
 }
 
 #[test]
-#[should_panic(expected = "the negation removes only the matches of the phrase")]
 fn a_negated_phrase_with_a_hard_separator_removes_only_its_matches() {
     let names = ["Screw No. 5", "Screw No. 8", "Screw 5 mm"];
     let documents = names.iter().zip(0..).map(|(name, id)| json!({"id": id, "name": name}));

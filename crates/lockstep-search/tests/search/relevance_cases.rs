@@ -385,9 +385,7 @@ fn an_attribute_that_moves_before_its_parent_reindexes_nothing_in_cluster_versio
     }
 }
 
-/// A known issue: see `journal/bug-length-of-excluded-title.md`.
 #[test]
-#[should_panic(expected = "the order depends on name_de")]
 fn the_length_of_an_excluded_title_orders_no_hits() {
     let documents = json!([
         {"id": 1, "name_de": "Bremse vorne links innen oben", "name_en": "Front brake pad set"},

@@ -222,17 +222,9 @@ impl<'a> FieldView<'a> {
         Some(output)
     }
 
-    /// Returns how many documents a facet counts for both `values`, among those that
-    /// `get_documents` returns.
-    pub fn count_overlap<'d>(
-        &self,
-        values: [ColumnValue<'_>; 2],
-        get_documents: impl FnOnce() -> &'d Bitmap,
-    ) -> u64 {
-        if !self.is_multi_valued() {
-            return 0;
-        }
-        let documents = self.find_documents(&values[..1], get_documents());
+    /// Returns how many of `documents` a facet counts for both `values`.
+    pub fn count_overlap(&self, values: [ColumnValue<'_>; 2], documents: &Bitmap) -> u64 {
+        let documents = self.find_documents(&values[..1], documents);
         let has_both = |&ordinal: &u32| {
             values.iter().all(|expected| {
                 let mut is_found = false;

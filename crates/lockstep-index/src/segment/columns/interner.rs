@@ -18,7 +18,6 @@ pub struct ValueInterner<'a, 'w> {
     ids: HashMap<u128, u32>,
     /// The smallest spelling of each id, if they are kept.
     spellings: Option<Vec<ColumnValue<'a>>>,
-    unites_facet_keys: bool,
     work: &'w WorkContext,
     uncharged_units: u64,
 }
@@ -28,15 +27,9 @@ impl<'a, 'w> ValueInterner<'a, 'w> {
         Self {
             ids: HashMap::default(),
             spellings: keeps_spellings.then(Vec::new),
-            unites_facet_keys: false,
             work,
             uncharged_units: 0,
         }
-    }
-
-    /// With `is_enabled`, values with one [`ColumnValue::get_facet_key`] share an id.
-    pub fn unite_facet_keys(self, is_enabled: bool) -> Self {
-        Self { unites_facet_keys: is_enabled, ..self }
     }
 
     pub fn into_spellings(self) -> Vec<ColumnValue<'a>> {
@@ -45,8 +38,7 @@ impl<'a, 'w> ValueInterner<'a, 'w> {
 
     fn intern_value(&mut self, value: ColumnValue<'a>) -> u32 {
         let next_id = self.ids.len() as u32;
-        let key = if self.unites_facet_keys { value.get_facet_key() } else { value };
-        let id = *self.ids.entry(key.hash_identity()).or_insert(next_id);
+        let id = *self.ids.entry(value.hash_identity()).or_insert(next_id);
         if id == next_id {
             self.uncharged_units +=
                 if self.spellings.is_some() { SPELLING_UNITS } else { ID_UNITS };

@@ -128,7 +128,7 @@ pub struct ColumnValue<'a> {
 }
 
 impl<'a> ColumnValue<'a> {
-    pub(super) fn from_number(number: Number) -> Self {
+    pub fn from_number(number: Number) -> Self {
         Self { key: ValueKey::Number(number), normalized: EMPTY_TEXT, original: EMPTY_TEXT }
     }
 
@@ -169,19 +169,6 @@ impl<'a> ColumnValue<'a> {
                 u128::from(number.ordered_bits) << 16 | u128::from(number.residual as u16)
             }
             _ => twox_hash::XxHash3_128::oneshot(self.normalized.as_bytes()),
-        }
-    }
-
-    /// Returns the JSON number for a string that is written exactly like it, and otherwise `self`.
-    /// Both are one key of a facet distribution.
-    pub fn get_facet_key(self) -> Self {
-        match self.key {
-            ValueKey::Number(number)
-                if !self.normalized.is_empty() && number.to_string() == self.normalized =>
-            {
-                Self::from_number(number)
-            }
-            _ => self,
         }
     }
 

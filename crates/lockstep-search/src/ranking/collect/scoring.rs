@@ -102,7 +102,7 @@ impl Scorer {
             Titles::Unknown if !criteria.has_titles() => std::mem::swap(window, &mut groups[0]),
             Titles::Unknown => {
                 segment.view.text().visit_title_lengths(window, |ordinal, length| {
-                    groups[usize::from(length)].push(ordinal)
+                    groups[usize::from(length.min(criteria.set.max_title_length))].push(ordinal)
                 })
             }
         }

@@ -11,6 +11,7 @@ use lockstep_types::{WorkContext, WorkError};
 
 use super::expansion::expand_alternatives;
 use super::match_rule::MatchRule;
+use super::negations::intersect_negations;
 use super::sources::{Source, SourceSet};
 use super::stop_words::MAX_STOP_WORD_CANDIDATE_COUNT;
 use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
@@ -227,6 +228,7 @@ impl<'a> MatchSet<'a> {
         }
         this.query = text.build_query().into();
         expand_alternatives(&this.query.alternatives, &mut this.sets);
+        intersect_negations(&this.query, &mut this.sets, counter.scratch);
         if !this.query.stop_word_phrase.is_empty()
             && counter.check_stop_words(&this.query, &mut this.sets)?
         {

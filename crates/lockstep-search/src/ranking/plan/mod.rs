@@ -6,6 +6,7 @@ mod expansion;
 pub(super) mod match_list;
 pub(super) mod match_rule;
 pub(super) mod match_set;
+mod negations;
 pub(super) mod nested_scalars;
 mod source_builder;
 pub(super) mod sources;

@@ -59,6 +59,8 @@ pub(crate) struct SourceSet<'a> {
     pub nested_scalars: Rc<NestedScalarFilter<'a>>,
     /// Like `roles`, for the fields in which a leading `*` may select keys that look like data.
     pub data_key_roles: Option<Arc<[AttributeRole]>>,
+    /// Longer titles count as this long.
+    pub max_title_length: u8,
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
@@ -78,11 +80,20 @@ impl<'a> SourceSet<'a> {
             roles,
             nested_scalars,
             data_key_roles: None,
+            max_title_length: u8::MAX,
             sources: Vec::new(),
             ordinals: Vec::new(),
             scalars: Vec::new(),
             merged_sources: Vec::new(),
             prefetched_count: 0,
+        }
+    }
+
+    /// Gives all titles one length. It precedes the first source.
+    pub fn ignore_title_lengths(&mut self) {
+        self.max_title_length = 1;
+        for roles in self.data_key_roles.iter_mut().chain([&mut self.roles]) {
+            Arc::make_mut(roles).iter_mut().for_each(|it| it.title_length = it.title_length.min(1));
         }
     }
 

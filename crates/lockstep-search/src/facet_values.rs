@@ -1,0 +1,107 @@
+//! Selects the values of a facet. The count of each is the total of the filter `attribute = "value"`.
+
+use std::cmp::Reverse;
+
+use lockstep_index::FacetOrder;
+use lockstep_index::columns::{ColumnValue, Number, ValueCount, ValueKey};
+use lockstep_index::filter::find_equal_number;
+use lockstep_types::{WorkContext, WorkError};
+
+/// The charge for each value that a facet holds at once, which bounds its memory.
+const RETAINED_VALUE_UNITS: u64 = 500;
+/// A facet in count order drops its rarest values when it has this many more than twice its limit.
+const MIN_DROPPED_VALUE_COUNT: usize = 1024;
+
+pub(crate) struct ValueSelection<'a, 's> {
+    pub order: FacetOrder,
+    pub limit: usize,
+    /// Tests a spelling.
+    pub accept: Option<&'s dyn Fn(ColumnValue) -> bool>,
+    /// Returns how many documents or groups count for both a JSON number and a string.
+    pub count_overlap: &'s dyn Fn([ColumnValue<'a>; 2]) -> u64,
+    pub work: &'s WorkContext,
+}
+
+impl<'a> ValueSelection<'a, '_> {
+    /// Returns the first `limit` values in `order`, each in its smallest accepted spelling.
+    /// `spellings` ascend.
+    pub fn select_values(
+        &self,
+        spellings: impl Iterator<Item = ValueCount<'a>>,
+    ) -> Result<Vec<ValueCount<'a>>, WorkError> {
+        let is_accepted = |value| self.accept.is_none_or(|accept| accept(value));
+        let (mut values, mut numbers) = (Vec::<ValueCount<'a>>::new(), Vec::new());
+        let (mut spellings, mut charged_count) = (spellings.peekable(), MIN_DROPPED_VALUE_COUNT);
+        while let Some(ValueCount { value, mut count }) = spellings.next() {
+            if self.must_trim(values.len())
+                && values.last().is_none_or(|it| it.value.key != value.key)
+            {
+                if self.order == FacetOrder::Alpha {
+                    break;
+                }
+                self.keep_first(&mut values);
+            }
+            let mut shown = is_accepted(value).then_some(value);
+            while let Some(other) =
+                spellings.next_if(|it| it.value.get_identity() == value.get_identity())
+            {
+                count += other.count;
+                shown = shown.or_else(|| is_accepted(other.value).then_some(other.value));
+            }
+            if let (ValueKey::Number(number), "") = (value.key, value.normalized) {
+                numbers.push((number, count));
+            }
+            let Some(value) = shown else { continue };
+            if let Some((number, number_count)) = find_equal_entry(value, &numbers) {
+                self.work.check_cancellation()?;
+                let number_value = ColumnValue::from_number(number);
+                count += number_count - (self.count_overlap)([number_value, value]);
+                // A number and a string with the same text would be duplicate keys of the response.
+                if number.to_string() == value.normalized
+                    && let Some(entry) = values.iter_mut().rfind(|it| it.value == number_value)
+                {
+                    entry.count = count;
+                    continue;
+                }
+            }
+            values.push(ValueCount { value, count });
+            if values.len() > charged_count {
+                self.work.charge_units(MIN_DROPPED_VALUE_COUNT as u64 * RETAINED_VALUE_UNITS)?;
+                charged_count += MIN_DROPPED_VALUE_COUNT;
+            }
+        }
+        self.keep_first(&mut values);
+        Ok(values)
+    }
+
+    fn must_trim(&self, value_count: usize) -> bool {
+        match self.order {
+            FacetOrder::Alpha => value_count >= self.limit,
+            _ => {
+                value_count >= self.limit.saturating_mul(2).saturating_add(MIN_DROPPED_VALUE_COUNT)
+            }
+        }
+    }
+
+    fn keep_first(&self, values: &mut Vec<ValueCount<'a>>) {
+        if self.order != FacetOrder::Alpha {
+            values.sort_by_key(|entry| Reverse(entry.count));
+        }
+        values.truncate(self.limit);
+    }
+}
+
+/// Returns the entry of the ascending JSON `numbers` that a filter on the string `value` matches too.
+#[inline]
+fn find_equal_entry(value: ColumnValue<'_>, numbers: &[(Number, u64)]) -> Option<(Number, u64)> {
+    if numbers.is_empty() || value.normalized.is_empty() {
+        return None;
+    }
+    // This is much cheaper than reading the string as a filter does.
+    let number = match value.key {
+        ValueKey::Number(number) => number,
+        ValueKey::String(text) => Number::parse(text)?,
+    };
+    let entry = numbers[numbers.binary_search_by_key(&number, |it| it.0).ok()?];
+    (find_equal_number(value.normalized) == Some(number)).then_some(entry)
+}
