@@ -363,14 +363,12 @@ fn searches_across_long_deleted_runs_equal_the_model() {
     }
 }
 
-#[test]
-#[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
-fn searches_of_very_large_indexes_equal_the_model() {
-    let histories = (0..4).map(|seed| (seed, 200_000)).chain((100..200).map(|seed| (seed, 5000)));
+/// Checks `histories`, each a seed and a document count, on up to 8 threads.
+fn check_histories(histories: impl Iterator<Item = (u64, u64)> + Send) {
     let histories = Mutex::new(histories);
     let take_history = || histories.lock().unwrap().next();
     std::thread::scope(|scope| {
-        for _ in 0..8 {
+        for _ in 0..std::thread::available_parallelism().unwrap().get().min(8) {
             scope.spawn(|| {
                 while let Some((seed, document_count)) = take_history() {
                     println!("seed {seed}, {document_count} documents");
@@ -379,4 +377,16 @@ fn searches_of_very_large_indexes_equal_the_model() {
             });
         }
     });
+}
+
+#[test]
+fn searches_of_medium_indexes_equal_the_model() {
+    check_histories((100..106).map(|seed| (seed, 5000)));
+}
+
+#[test]
+#[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
+fn searches_of_very_large_indexes_equal_the_model() {
+    let histories = (0..4).map(|seed| (seed, 200_000));
+    check_histories(histories.chain((106..200).map(|seed| (seed, 5000))));
 }
