@@ -16,7 +16,7 @@ use lockstep_cluster::{ClientState, TaskRequest};
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
-use lockstep_types::{ApiError, DocumentFormat, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -257,7 +257,7 @@ pub(crate) async fn submit_documents(
     api: &Api,
     request: &mut Request,
     task: TaskRequest,
-    format: DocumentFormat,
+    validator: PayloadValidator,
     max_payload_bytes: u64,
 ) -> ApiResult {
     let write = build_pending_write(request, task)?;
@@ -268,7 +268,7 @@ pub(crate) async fn submit_documents(
         api,
         max_payload_bytes,
         validated_bytes: 0,
-        validator: Some(PayloadValidator::new(format)),
+        validator: Some(validator),
         document_count: document_count.clone(),
     };
     // A small body is complete and valid before the cluster sees it.

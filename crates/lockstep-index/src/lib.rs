@@ -35,7 +35,7 @@ pub use lockstep_storage::{FileStore, StorageLimits, catch_failures};
 pub use merge::MergePolicy;
 pub use ordinal_map::OrdinalMap;
 pub use payload::{
-    CharsetDecoder, PayloadHeader, PayloadRow, PayloadValidator, RowOptions,
+    CharsetDecoder, PayloadHeader, PayloadRow, PayloadValidator, RowOptions, WriteContext,
     convert_payload_to_ndjson, read_payload_rows, read_row_id, split_type_suffix,
 };
 use segment::schema;

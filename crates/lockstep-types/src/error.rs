@@ -74,6 +74,7 @@ pub enum ErrorCode {
     InvalidDeleteMissing,
     InvalidDocumentAfter,
     InvalidDocumentCsvDelimiter,
+    InvalidDocumentCsvMode,
     InvalidDocumentFields,
     InvalidDocumentFilter,
     InvalidDocumentId,

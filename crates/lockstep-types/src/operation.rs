@@ -15,9 +15,20 @@ pub enum DocumentFormat {
     /// NDJSON of the documents of an index. Updates can take a stored document past the limits on
     /// the field count and the path expansion of an uploaded one, so those do not apply.
     StoredNdjson,
+    /// CSV with `csvMode=strict`, to which no check for a second reading applies.
+    StrictCsv {
+        delimiter: Option<u8>,
+    },
 }
 
 impl DocumentFormat {
+    /// The first cluster version with [`Self::StrictCsv`].
+    pub const STRICT_CSV_VERSION: u32 = 4;
+
+    pub fn is_csv(self) -> bool {
+        matches!(self, Self::Csv { .. } | Self::StrictCsv { .. })
+    }
+
     /// The format in which a cluster of `cluster_version` accepts the documents of an index.
     pub fn select_for_stored_documents(cluster_version: u32) -> Self {
         const STORED_NDJSON_VERSION: u32 = 3;

@@ -183,6 +183,18 @@ impl ArchivedBatch {
                     })
                 )
         };
+        let needs_version_4 = |task: &ArchivedTask| {
+            matches!(
+                task.replay.operation,
+                Some(IndexOperation::WriteDocuments {
+                    format: DocumentFormat::StrictCsv { .. },
+                    ..
+                })
+            )
+        };
+        if self.tasks.iter().any(needs_version_4) {
+            return 4;
+        }
         if self.engine_version >= 3 && self.tasks.iter().any(needs_version_3) { 3 } else { 2 }
     }
 }

@@ -4,7 +4,7 @@ use lockstep_cluster::TaskRequest;
 use lockstep_cluster::backup::{
     BackupLocation, CLIENT_VERSION_HEADER, ReplayRequest, encode_record, redirect_operation,
 };
-use lockstep_index::SettingsPatch;
+use lockstep_index::{PayloadValidator, SettingsPatch};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
 use lockstep_types::{
@@ -187,7 +187,8 @@ pub(super) async fn restore_documents(api: &Api, request: &mut Request, _: &Acce
         version: None,
     };
     let task = TaskRequest::new(TaskOperation::Index(operation));
-    submit_documents(api, request, task, format, MAX_RESTORED_BODY_BYTES).await
+    submit_documents(api, request, task, PayloadValidator::new(format), MAX_RESTORED_BODY_BYTES)
+        .await
 }
 
 /// The body is the payload of the original task, which a node has validated.

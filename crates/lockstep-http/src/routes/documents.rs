@@ -6,7 +6,7 @@ use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_cluster::TaskRequest;
 use lockstep_index::filter::parse_deletion_filter;
-use lockstep_index::{CharsetDecoder, validate_version};
+use lockstep_index::{CharsetDecoder, PayloadValidator, WriteContext, validate_version};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
 use lockstep_tasks::TaskOperation;
@@ -94,7 +94,7 @@ fn find_charset(request: &Request) -> Option<&str> {
     Some(label.trim().trim_matches('"'))
 }
 
-fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
+fn parse_document_format(api: &Api, request: &Request) -> ApiResult<DocumentFormat> {
     let delimiter = request.query.parse_with(
         "csvDelimiter",
         ErrorCode::InvalidDocumentCsvDelimiter,
@@ -103,11 +103,29 @@ fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
             _ => Err(format!("expected one ASCII character, but found `{text}`")),
         },
     )?;
+    let strict_mode = request.query.parse_with(
+        "csvMode",
+        ErrorCode::InvalidDocumentCsvMode,
+        |text| match text {
+            "strict" => Ok(()),
+            _ => Err(format!("expected `strict`, but found `{text}`")),
+        },
+    )?;
     match match_content_type(&request.head.headers, DOCUMENT_CONTENT_TYPES)? {
-        CSV_CONTENT_TYPE => Ok(DocumentFormat::Csv { delimiter }),
-        content_type if delimiter.is_some() => Err(api_error!(
+        CSV_CONTENT_TYPE if strict_mode.is_none() => Ok(DocumentFormat::Csv { delimiter }),
+        CSV_CONTENT_TYPE => match api.node.read_state(|state| state.cluster_version()) {
+            DocumentFormat::STRICT_CSV_VERSION.. => Ok(DocumentFormat::StrictCsv { delimiter }),
+            cluster_version => Err(api_error!(
+                ErrorCode::FeatureNotEnabled,
+                "`csvMode` needs cluster version {}, and the cluster has version \
+                 {cluster_version}. Upgrade every node first.",
+                DocumentFormat::STRICT_CSV_VERSION
+            )),
+        },
+        content_type if delimiter.is_some() || strict_mode.is_some() => Err(api_error!(
             ErrorCode::InvalidContentType,
-            "`csvDelimiter` requires the Content-Type `{CSV_CONTENT_TYPE}`, not `{content_type}`."
+            "`csvDelimiter` and `csvMode` require the Content-Type `{CSV_CONTENT_TYPE}`, not \
+             `{content_type}`."
         )),
         NDJSON_CONTENT_TYPE => Ok(DocumentFormat::Ndjson),
         _ => Ok(DocumentFormat::Json),
@@ -167,12 +185,18 @@ fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullF
     Ok(Some(FullFeed { filter, max_deleted_millionths: (fraction * 1e6).round() as u32 }))
 }
 
+/// Returns the primary key that this node knows for the index of `request`.
+fn find_primary_key(api: &Api, request: &Request) -> Option<String> {
+    let version = api.engine.get_version()?;
+    version.get_index(&request.index_uid).ok()?.primary_key().map(str::to_owned)
+}
+
 pub(super) async fn write_documents(
     api: &Api,
     request: &mut Request,
     access: &Access,
 ) -> ApiResult {
-    let format = parse_document_format(request)?;
+    let format = parse_document_format(api, request)?;
     let mut decoder = CharsetDecoder::new(find_charset(request))?;
     request.body.convert_chunks(move |chunk, is_last| {
         match decoder.decode_chunk(&chunk, is_last) {
@@ -185,18 +209,28 @@ pub(super) async fn write_documents(
     let full_feed = parse_full_feed(request, access)?;
     let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
     let precondition = filter.and_then(|it| build_scope_check(api, &request.index_uid, it.into()));
+    let primary_key = request.query.get_text("primaryKey").map(str::to_owned);
+    let context = WriteContext {
+        primary_key: format
+            .is_csv()
+            .then(|| find_primary_key(api, request))
+            .flatten()
+            .or(primary_key.clone()),
+        deletes_missing: full_feed.is_some(),
+    };
     let operation = IndexOperation::WriteDocuments {
         index_uid: request.index_uid.clone(),
         method: if is_update { WriteMethod::Update } else { WriteMethod::Replace },
         format,
-        primary_key: request.query.get_text("primaryKey").map(str::to_owned),
+        primary_key,
         skip_creation: skip_creation.unwrap_or(false),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
         full_feed,
         version: parse_version_parameter(request)?,
     };
     let task = TaskRequest { precondition, ..TaskRequest::new(TaskOperation::Index(operation)) };
-    submit_documents(api, request, task, format, api.config.max_payload_bytes).await
+    let validator = PayloadValidator::with_context(format, context);
+    submit_documents(api, request, task, validator, api.config.max_payload_bytes).await
 }
 
 fn build_id_deletion(request: &Request) -> ApiResult<IndexOperation> {

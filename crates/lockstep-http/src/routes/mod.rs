@@ -112,7 +112,7 @@ fn add_document_routes(table: &mut RouteTable) {
     ] {
         table.add_to_index(route, DocumentsAdd, call!(write_documents))
             .with_task(summary)
-            .with_query(&["primaryKey", "csvDelimiter", "customMetadata", "skipCreation"])
+            .with_query(&["primaryKey", "csvDelimiter", "csvMode", "customMetadata", "skipCreation"])
             .with_query(&["deleteMissing", "filter", "maxDeletedFraction", "version"])
             .with_json_body::<OneOrMany<Document>>()
             .content_types = DOCUMENT_CONTENT_TYPES;

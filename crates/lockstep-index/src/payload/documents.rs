@@ -212,7 +212,7 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
         _ if bytes.len() <= SPLIT_CHUNK_BYTES as usize => return Vec::new(),
         DocumentFormat::Json => JsonSplitter::AfterComma,
         DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => JsonSplitter::Stream,
-        DocumentFormat::Csv { .. } => return Vec::new(),
+        DocumentFormat::Csv { .. } | DocumentFormat::StrictCsv { .. } => return Vec::new(),
     };
     let split_chunk = |range: Range<u32>| {
         let chunk = &bytes[range.start as usize..range.end as usize];

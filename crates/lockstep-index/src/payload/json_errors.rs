@@ -20,7 +20,7 @@ pub(super) fn correct_record_bounds(
     let reject_until =
         |end, message| Ok((start..end, Some(Box::new(SyntaxError::new(start, message)))));
     match format {
-        DocumentFormat::Csv { .. } => {}
+        DocumentFormat::Csv { .. } | DocumentFormat::StrictCsv { .. } => {}
         DocumentFormat::Json => {
             let ends_element = |prefix: &[u8]| {
                 let element = prefix.trim_ascii_end().strip_suffix(b",");

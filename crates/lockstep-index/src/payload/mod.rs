@@ -20,8 +20,8 @@ pub use rows::{PayloadHeader, PayloadRow, RowOptions, read_payload_rows};
 pub use validator::PayloadValidator;
 
 pub(crate) use self::csv::CsvRules;
-pub use self::csv::split_type_suffix;
-use self::csv::{CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
+use self::csv::{AmbiguityCheck, CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
+pub use self::csv::{WriteContext, split_type_suffix};
 use self::json::JsonSplitter;
 use crate::document::{Normalizer, SyntaxError, extract_document_id};
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DOCUMENT_COUNT};
@@ -61,11 +61,24 @@ pub(crate) fn read_row_id_with_rules<'a>(
     Ok(id)
 }
 
+/// Whether `rules` give the documents and errors that the newest rules give, with which a task is
+/// prepared.
+pub(crate) fn is_read_as_prepared(
+    format: DocumentFormat,
+    bytes: &SharedBytes,
+    rules: CsvRules,
+) -> bool {
+    !format.is_csv()
+        || rules == CsvRules::NEWEST
+        || (rules == CsvRules::Version3
+            && DocumentPayload::split_with_rules(format, bytes.clone(), rules).is_ok())
+}
+
 fn create_malformed_error(format: DocumentFormat, cause: &str) -> ApiError {
     let format_name = match format {
         DocumentFormat::Json => "json",
         DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => "ndjson",
-        DocumentFormat::Csv { .. } => "csv",
+        DocumentFormat::Csv { .. } | DocumentFormat::StrictCsv { .. } => "csv",
     };
     let message = format!("The `{format_name}` payload provided is malformed: {cause}.");
     ApiError::new(ErrorCode::MalformedPayload, message)
@@ -162,11 +175,32 @@ impl Splitter {
             DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => {
                 FormatSplitter::Json(JsonSplitter::Stream)
             }
-            DocumentFormat::Csv { delimiter } => {
+            DocumentFormat::Csv { delimiter } | DocumentFormat::StrictCsv { delimiter } => {
                 FormatSplitter::Csv(CsvSplitter::new(delimiter, rules))
             }
         };
         Self { inner, is_at_start: true }
+    }
+
+    /// Returns a splitter for a payload that is not logged yet, whose rows are converted as they are found.
+    fn create_for_admission(format: DocumentFormat, rules: CsvRules, write: WriteContext) -> Self {
+        let mut splitter = Self::new(format, rules);
+        if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
+            splitter.is_streaming = true;
+            splitter.ambiguity_check = matches!(format, DocumentFormat::Csv { .. })
+                .then(|| Box::new(AmbiguityCheck::new(write, rules)));
+        }
+        splitter
+    }
+
+    /// Checks a complete payload for a last row that is no document.
+    fn check_last_row(&self) -> Result<(), String> {
+        match &self.inner {
+            FormatSplitter::Csv(CsvSplitter { ambiguity_check: Some(check), .. }) => {
+                check.check_last_row()
+            }
+            _ => Ok(()),
+        }
     }
 
     fn get_csv_header(&self) -> Option<&CsvHeader> {
@@ -185,8 +219,7 @@ impl Splitter {
 
     /// Whether a record can begin on the line after an error.
     fn can_skip_line(&self) -> bool {
-        let is_ndjson = matches!(self.inner, FormatSplitter::Json(JsonSplitter::Stream));
-        !self.is_at_start && (is_ndjson || self.get_csv_header().is_some())
+        !self.is_at_start && matches!(self.inner, FormatSplitter::Json(JsonSplitter::Stream))
     }
 
     /// Returns the next record in `bytes` and advances `offset` past everything consumed.

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lockstep_types::{ApiError, DocumentFormat};
 
-use super::csv::{CsvHeader, CsvRules, join_misquoted_rows, respell_row};
+use super::csv::{CsvHeader, CsvRules, WriteContext, respell_row};
 use super::json_errors::correct_record_bounds;
 use super::{CharsetDecoder, FormatSplitter, RecordConverter, Splitter, TextPosition};
 use crate::document::SyntaxError;
@@ -14,6 +14,7 @@ use crate::document::SyntaxError;
 /// How to read a file.
 pub struct RowOptions<'a> {
     pub format: DocumentFormat,
+    pub write: WriteContext,
     /// As for [`CharsetDecoder::new`].
     pub charset: Option<&'a str>,
     /// New names for the columns of a CSV header. A new name may have a type suffix.
@@ -44,18 +45,16 @@ pub struct PayloadHeader {
     pub text: Vec<u8>,
     /// The header cells before any renaming.
     pub labels: Vec<String>,
-    /// Whether a cluster of version 2 may read other documents from the file.
-    pub differs_in_version_2: bool,
 }
 
-pub(super) struct Record {
-    pub range: Range<usize>,
-    pub split_error: Option<Box<SyntaxError>>,
+struct Record {
+    range: Range<usize>,
+    split_error: Option<Box<SyntaxError>>,
     start_position: TextPosition,
 }
 
 /// Calls `visit` for each row. Fails if the rows cannot be told apart: in a malformed CSV header,
-/// after a faulty quote that may enclose many rows, or between the elements of a JSON array.
+/// at a CSV quote that is misplaced or has two readings, or between the elements of a JSON array.
 pub fn read_payload_rows(
     options: &RowOptions,
     bytes: &[u8],
@@ -72,10 +71,8 @@ pub fn read_payload_rows(
         options.number_cells.map_or(&[][..], |lines| &lines[record.start_position.line])
     };
     let derive_header = |excluded_lines: &BTreeSet<usize>| {
-        let is_included = |record: &&Record| {
-            record.split_error.is_none()
-                && !excluded_lines.contains(&(record.start_position.line + 1))
-        };
+        let is_included =
+            |record: &&Record| !excluded_lines.contains(&(record.start_position.line + 1));
         let rows = records.iter().filter(is_included);
         let rows = rows.map(|record| (&bytes[record.range.clone()], get_number_cells(record)));
         Some(header.as_ref()?.derive_decimal_marks(rows))
@@ -120,18 +117,10 @@ pub fn read_payload_rows(
     }
     let mark = if is_decoded { super::BYTE_ORDER_MARK } else { b"" };
     let Some(header) = full_header else {
-        return Ok(PayloadHeader {
-            text: mark.into(),
-            labels: vec![],
-            differs_in_version_2: false,
-        });
+        return Ok(PayloadHeader { text: mark.into(), labels: vec![] });
     };
     let preamble = &bytes[..records.first().map_or(bytes.len(), |record| record.range.start)];
-    Ok(PayloadHeader {
-        text: [mark, preamble].concat(),
-        labels: header.list_source_labels(),
-        differs_in_version_2: header.differs_in_version_2,
-    })
+    Ok(PayloadHeader { text: [mark, preamble].concat(), labels: header.list_source_labels() })
 }
 
 fn split_records(
@@ -139,10 +128,9 @@ fn split_records(
     bytes: &[u8],
 ) -> Result<(Vec<Record>, Option<CsvHeader>), ApiError> {
     let rules = if options.number_cells.is_some() { CsvRules::Workbook } else { CsvRules::NEWEST };
-    let mut splitter = Splitter::new(options.format, rules);
+    let mut splitter = Splitter::create_for_admission(options.format, rules, options.write.clone());
     if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
         splitter.renamed_labels.clone_from(&options.renamed_columns);
-        splitter.is_streaming = true;
     }
     let (mut records, mut offset) = (Vec::new(), 0);
     let (mut start_position, mut start_offset) = (TextPosition::default(), 0);
@@ -156,12 +144,7 @@ fn split_records(
             }
             Err(error) if splitter.can_skip_line() => {
                 let start = offset;
-                let row_length = match &mut splitter.inner {
-                    FormatSplitter::Csv(splitter) => splitter.measure_row(&bytes[start..]),
-                    _ => None,
-                };
-                offset += row_length
-                    .unwrap_or_else(|| measure_invalid_record(&bytes[start..], options.format));
+                offset += measure_invalid_record(&bytes[start..], options.format);
                 (start..offset, Some(Box::new(error)))
             }
             Err(error) => return Err(describe_error(error)),
@@ -181,14 +164,12 @@ fn split_records(
         }
         records.push(record);
     }
-    Ok(match splitter.into_csv_header() {
-        Some(mut header) => {
-            header.allow_text(&options.mixed_attributes);
-            let records = join_misquoted_rows(&header, bytes, records).map_err(describe_error)?;
-            (records, Some(header))
-        }
-        None => (records, None),
-    })
+    if let (Some(record), Err(cause)) = (records.last_mut(), splitter.check_last_row()) {
+        record.split_error = Some(Box::new(SyntaxError::new(record.range.start, cause)));
+    }
+    let mut header = splitter.into_csv_header();
+    header.iter_mut().for_each(|header| header.allow_text(&options.mixed_attributes));
+    Ok((records, header))
 }
 
 /// Returns the length of the first line. In NDJSON that includes the indented and closing lines

@@ -3,7 +3,8 @@
 use lockstep_types::{ApiError, DocumentFormat};
 
 use super::{
-    CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition, check_payload_limits,
+    CsvRules, RecordConverter, Splitter, TextPosition, WriteContext, check_payload_limits,
+    create_malformed_error,
 };
 
 /// Checks the syntax and limits of a document payload, in memory bounded by the document size
@@ -26,13 +27,13 @@ pub struct PayloadValidator {
 
 impl PayloadValidator {
     pub fn new(format: DocumentFormat) -> Self {
-        let mut splitter = Splitter::new(format, CsvRules::NEWEST);
-        if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
-            splitter.is_streaming = true;
-        }
+        Self::with_context(format, WriteContext::default())
+    }
+
+    pub fn with_context(format: DocumentFormat, write: WriteContext) -> Self {
         Self {
             format,
-            splitter,
+            splitter: Splitter::create_for_admission(format, CsvRules::NEWEST, write),
             converter: RecordConverter::default(),
             pending: Vec::new(),
             pending_position: TextPosition::default(),
@@ -57,6 +58,9 @@ impl PayloadValidator {
     /// Ends the payload and returns its document count.
     pub fn finish(mut self) -> Result<u64, ApiError> {
         self.validate_pending(true)?;
+        self.splitter
+            .check_last_row()
+            .map_err(|cause| create_malformed_error(self.format, &cause))?;
         Ok(self.document_count)
     }
 

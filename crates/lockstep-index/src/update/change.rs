@@ -426,7 +426,7 @@ impl Upload {
             return Err(documents.locate_error(position, error));
         }
         match documents.format {
-            DocumentFormat::Csv { .. } => {
+            DocumentFormat::Csv { .. } | DocumentFormat::StrictCsv { .. } => {
                 check_header_case(index, self.payload.read_document(0, converter))
             }
             DocumentFormat::Json | DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => Ok(()),

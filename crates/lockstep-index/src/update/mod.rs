@@ -28,7 +28,7 @@ mod write;
 use std::io;
 use std::sync::Arc;
 
-use lockstep_types::{DocumentFormat, IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
+use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
 use serde_json::json;
 
 use self::change::DocumentChange;
@@ -37,7 +37,7 @@ pub(crate) use self::error::{TaskError, split_error};
 pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
-use crate::payload::CsvRules;
+use crate::payload::{CsvRules, is_read_as_prepared};
 use crate::storage::FileStore;
 use crate::{IndexView, SettingsPatch, Version};
 
@@ -172,13 +172,14 @@ impl<'a> TaskApplier<'a> {
         let csv_rules = CsvRules::select_for_version(engine_version);
         let index = self.version.indexes.get(uid).map(Arc::as_ref);
         // A task is prepared under the newest rules.
-        let is_csv = matches!(
-            operation,
-            IndexOperation::WriteDocuments { format: DocumentFormat::Csv { .. }, .. }
-        );
+        let preparation = preparation.filter(|_| match operation {
+            IndexOperation::WriteDocuments { format, .. } => {
+                is_read_as_prepared(*format, &payload.bytes, csv_rules)
+            }
+            _ => true,
+        });
         let preparation = preparation.filter(|preparation| match preparation {
-            _ if csv_rules == CsvRules::NEWEST => true,
-            _ if is_csv => false,
+            _ if csv_rules != CsvRules::Version2 => true,
             Preparation::Change(prepared) => !prepared.change.differs_in_version_2(index),
             Preparation::Parsed(change) => !change.differs_in_version_2(index),
             _ => true,

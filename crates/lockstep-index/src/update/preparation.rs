@@ -186,11 +186,7 @@ pub(crate) fn estimate_input_bytes(
             estimate_cost(estimate_stored_bytes(b','), READ_BYTES_PER_INDEXED_BYTE)
         }
         IndexOperation::WriteDocuments { method, format, .. } => {
-            let stored_bytes = estimate_stored_bytes(if let DocumentFormat::Csv { .. } = format {
-                b'\n'
-            } else {
-                b'{'
-            });
+            let stored_bytes = estimate_stored_bytes(if format.is_csv() { b'\n' } else { b'{' });
             let max_rewrite_cost = match payload_cost {
                 MIN_REFINED_ESTIMATE_BYTES.. => stored_bytes.1,
                 _ => scale_cost(stored_bytes.1),

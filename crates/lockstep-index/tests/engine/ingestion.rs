@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::harness::{Task, TestEngine, list_documents};
 
 pub const CSV: DocumentFormat = DocumentFormat::Csv { delimiter: None };
+pub const STRICT_CSV: DocumentFormat = DocumentFormat::StrictCsv { delimiter: None };
 
 fn validate_in_chunks(
     format: DocumentFormat,
@@ -21,11 +22,18 @@ fn validate_in_chunks(
     validator.finish()
 }
 
-/// Indexes `payload`, and checks that the validator agrees with the engine for any chunking.
+/// Validates and indexes `payload`, and checks that the validator agrees with the engine for any
+/// chunking.
 pub fn ingest_payload(format: DocumentFormat, payload: &str) -> Result<Vec<String>, ApiError> {
     let validation = validate_in_chunks(format, payload.as_bytes(), usize::MAX);
     for chunk_length in [1, 7] {
         assert_eq!(validate_in_chunks(format, payload.as_bytes(), chunk_length), validation);
+    }
+    // Only admission checks for a second reading.
+    if let Err(error) = &validation
+        && error.message.contains("csvMode=strict")
+    {
+        return Err(error.clone());
     }
     let engine = TestEngine::new();
     let outcome = engine.apply_task(Task::write_documents(WriteMethod::Replace, format, payload));
@@ -33,7 +41,7 @@ pub fn ingest_payload(format: DocumentFormat, payload: &str) -> Result<Vec<Strin
         outcome.error.as_ref().is_some_and(|error| error.code == ErrorCode::MalformedPayload);
     // Rows of totals and ambiguous numbers only fail the task.
     assert!(
-        validation.is_err() == is_malformed || is_malformed && format == CSV,
+        validation.is_err() == is_malformed || is_malformed && format.is_csv(),
         "{validation:?} {outcome:?}"
     );
     outcome.error.map_or_else(|| Ok(list_documents(&engine.get_index())), Err)
@@ -207,17 +215,6 @@ fn generate_value() -> impl Strategy<Value = Value> {
     })
 }
 
-/// The rule for joined rows in `docs/documents.md`, for a `cell` in the last of two columns. Its
-/// first line always completes a row. A delimiter before a space is prose.
-fn has_joined_rows(cell: &str, delimiter: &str) -> bool {
-    let lines = Vec::from_iter(cell.split(['\r', '\n']).filter(|line| !line.is_empty()));
-    let is_complete_row = |line: &&str| {
-        line.split(delimiter).skip(1).filter(|next_cell| !next_cell.starts_with(' ')).count() == 1
-    };
-    let ends_in_digit = cell.trim_end().ends_with(char::is_numeric);
-    lines.len() >= if ends_in_digit { 2 } else { 3 } && lines[1..].iter().all(is_complete_row)
-}
-
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1),
@@ -256,20 +253,10 @@ proptest! {
             let name = Some(cell).filter(|cell| !cell.is_empty());
             expected.push(json!({ "id": id.to_string(), "name": name }).to_string());
         }
-        let result = ingest_payload(CSV, &payload);
-        if cells.iter().any(|cell| has_joined_rows(cell, &delimiter) || has_ditto_marks(cell, &delimiter)) {
-            prop_assert!(result.unwrap_err().message.contains("each a complete row"));
-        } else {
-            prop_assert_eq!(result.unwrap(), expected);
+        prop_assert_eq!(&ingest_payload(STRICT_CSV, &payload).unwrap(), &expected);
+        match ingest_payload(CSV, &payload) {
+            Ok(documents) => prop_assert_eq!(documents, expected),
+            Err(error) => prop_assert!(error.message.contains("one row with a multi-line field")),
         }
     }
-}
-
-/// Whether `cell`, quoted in the second of two columns, reads as rows that end in a ditto mark.
-fn has_ditto_marks(cell: &str, delimiter: &str) -> bool {
-    let mut lines = cell.split(['\r', '\n']).filter(|line| !line.is_empty());
-    cell.starts_with(['\r', '\n'])
-        && cell.ends_with(delimiter)
-        && lines.clone().any(|line| line != delimiter)
-        && lines.all(|line| line.matches(delimiter).count() == 1)
 }

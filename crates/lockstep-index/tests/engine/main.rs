@@ -13,7 +13,6 @@ mod late_deletions;
 mod model;
 mod operations;
 mod page_errors;
-mod quoted_cells;
 mod recovery;
 mod refusals;
 mod replay_model;

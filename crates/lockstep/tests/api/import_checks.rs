@@ -272,15 +272,6 @@ async fn inferring_types_takes_linear_time_in_the_column_count() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_cluster_of_version_2_stores_the_numbers_that_the_import_has_checked() -> Result<()> {
-    let (cluster, client) = start_cluster(1, &["--max-cluster-version", "2"]).await?;
-    let shop = Shop { cluster, client, directory: tempfile::tempdir()? };
-    shop.import("a.csv", "id;price:number\nA1;$ 1.049\nA2;$ 34,90\n", "--index new").await?;
-    assert_eq!(shop.list_values("new", "price").await?, json!([1049, 34.9]));
-    Ok(())
-}
-
-#[tokio::test]
 async fn replaced_text_does_not_decide_the_type_of_a_numeric_attribute() -> Result<()> {
     let (shop, flags) = (Shop::start().await?, "--index mixed --update");
     let build_part = |id: usize| match id {

@@ -63,31 +63,20 @@ async fn a_corrected_json_rejects_file_is_imported_with_the_same_options() -> Re
 }
 
 #[tokio::test]
-async fn a_faulty_quote_does_not_reject_many_valid_rows() -> Result<()> {
+async fn a_faulty_quote_refuses_the_file_although_invalid_rows_are_skipped() -> Result<()> {
     let shop = Shop::start().await?;
     let rows = String::from_iter((0..30).map(|id| format!("B{id},Bolt,27\n")));
-    let build_file = |first: &str, last: &str| format!("id,name,price\n{first}\n{rows}{last}\n");
-    let last_row = "C1,\"Monitor 27\", black\",5";
-    let content = build_file("A0,\"Hose, size 10\",5", last_row);
-    let rejects = import_valid_rows(&shop, content.as_bytes(), "--index new").await?;
-    assert_eq!(String::from_utf8(rejects)?, format!("id,name,price\n{last_row}\n"));
-    let first_row = "A0,\"Kit \"Pro\", black\",5";
-    let content = build_file(first_row, "C1,Pipe 3/4\",5");
-    let rejects = import_valid_rows(&shop, content.as_bytes(), "--index nested").await?;
-    assert_eq!(String::from_utf8(rejects)?, format!("id,name,price\n{first_row}\n"));
-    let content = build_file("A0,\"Hose, size 10\", 5", "C1,Typ Pro\",5");
-    assert!(shop.import("a.csv", content, "--index valid").await?.contains("Imported 32 "));
-
-    let flags =
-        format!("--index other --skip-invalid {}/other.csv", shop.directory.path().display());
-    for (first, last) in [
-        ("A0,\"Hose,5", "C1,Pipe 3/4\",5"),
-        ("A0,\"Hose,5", "C1,Pipe,5\""),
-        ("A0,\"Hose, size 10\",5", "Pro\",5"),
+    let flags = format!("--index new --skip-invalid {}/other.csv", shop.directory.path().display());
+    for (first, last, expected_message) in [
+        ("A0,\"Hose, black\",5", "C1,\"Monitor 27\" black\",5", "not doubled at line 33 "),
+        ("A0,\"Kit \"Pro\", black\",5", "C1,Pipe 3/4\",5", "not doubled at line 2 "),
+        ("A0,\"Hose, size 10\", 5", "C1,Typ Pro\",5", "line 2 to line 33 are either"),
+        ("A0,\"Hose,5", "C1,Pipe 3/4\",5", "line 2 to line 33 are either"),
+        ("A0,\"Hose,5", "C1,Pipe,5\"", "line 2 to line 33 are either"),
+        ("A0,\"Hose, size 10\",5", "Pro\",5", "line 2 to line 33 are either"),
     ] {
-        let content = build_file(first, last) + "D1,Nut,1\n";
-        shop.assert_refused(&content, &flags, "may continue up to line 33").await?;
-        shop.assert_refused(&content, &flags, "at line 2 ").await?;
+        let content = format!("id,name,price\n{first}\n{rows}{last}\nD1,Nut,1\n");
+        shop.assert_refused(&content, &flags, expected_message).await?;
     }
     Ok(())
 }

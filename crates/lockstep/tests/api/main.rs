@@ -7,6 +7,7 @@ mod authorization;
 mod backpressure;
 mod commands;
 mod connection_eviction;
+mod csv_mode;
 mod deletion_filters;
 mod documents;
 mod exclusions;

@@ -56,8 +56,6 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) has_decimal_point: bool,
     /// Whether a cell of a string column is an amount with a decimal comma.
     pub(super) has_text_decimal_comma: bool,
-    /// Whether the rules of version 2 may give other documents for a payload that `rules` accept.
-    pub differs_in_version_2: bool,
 }
 
 impl CsvHeader {
@@ -68,15 +66,12 @@ impl CsvHeader {
         rules: CsvRules,
     ) -> Result<Self, SyntaxError> {
         let mut names = HashSet::new();
-        let (mut columns, mut differs_in_version_2) = (Vec::new(), false);
+        let mut columns = Vec::new();
         for source_label in parser.iterate_cells()?.map(str::trim) {
             let label = &*rename_label(source_label, renamed_labels);
             let (name, column_type) = match split_type(label) {
                 Some((name, column_type)) if rules == CsvRules::Version2 => (name, column_type),
-                Some((name, column_type)) => {
-                    differs_in_version_2 |= name.ends_with(char::is_whitespace);
-                    (name.trim_end(), column_type)
-                }
+                Some((name, column_type)) => (name.trim_end(), column_type),
                 // Data frame libraries write their row index as an unnamed first column.
                 None if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
                 None => (label, ColumnType::String),
@@ -108,7 +103,6 @@ impl CsvHeader {
             has_decimal_comma: false,
             has_decimal_point: false,
             has_text_decimal_comma: false,
-            differs_in_version_2,
         })
     }
 
@@ -126,7 +120,6 @@ impl CsvHeader {
     pub(super) fn create_parser(&self) -> RowParser {
         let mut parser = RowParser::new(self.delimiter);
         parser.skips_space = self.skips_space;
-        parser.rules = self.rules;
         parser
     }
 
@@ -163,8 +156,9 @@ impl CsvHeader {
         if parser.get_cell_count() != self.columns.len() {
             return;
         }
-        let reads_text =
-            self.rules == CsvRules::Version3 && self.delimiter == b',' && !self.has_decimal_point;
+        let reads_text = matches!(self.rules, CsvRules::Version3 | CsvRules::Version4)
+            && self.delimiter == b','
+            && !self.has_decimal_point;
         let pairs = self.columns.iter_mut().zip(parser.iterate_cell_bytes());
         for (position, (column, cell)) in pairs.enumerate() {
             self.has_text_decimal_comma |=
@@ -179,17 +173,13 @@ impl CsvHeader {
             };
             let text = (!cell.iter().all(is_known)).then(|| str::from_utf8(cell).ok()).flatten();
             let Some(text) = text else { continue };
-            match self.rules.parse_number(text) {
-                Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) => {
-                    *has_point |= mark == DecimalMark::Point;
-                    *has_comma |= mark == DecimalMark::Comma;
-                    self.has_decimal_comma |= *has_comma;
-                    self.has_decimal_point |= *has_point;
-                }
-                spelling @ Some(_) => {
-                    self.differs_in_version_2 |= spelling != CsvRules::Version2.parse_number(text);
-                }
-                None => {}
+            if let Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) =
+                self.rules.parse_number(text)
+            {
+                *has_point |= mark == DecimalMark::Point;
+                *has_comma |= mark == DecimalMark::Comma;
+                self.has_decimal_comma |= *has_comma;
+                self.has_decimal_point |= *has_point;
             }
         }
     }
@@ -199,7 +189,9 @@ impl CsvHeader {
     pub(super) fn has_default_point(&self) -> bool {
         let is_point_format = match self.rules {
             CsvRules::Version2 => true,
-            CsvRules::Version3 => self.delimiter == b',' && !self.has_text_decimal_comma,
+            CsvRules::Version3 | CsvRules::Version4 => {
+                self.delimiter == b',' && !self.has_text_decimal_comma
+            }
             CsvRules::Workbook => false,
         };
         !self.has_decimal_comma && (is_point_format || self.has_decimal_point)
@@ -231,7 +223,7 @@ impl CsvRules {
     pub(super) fn parse_number(self, text: &str) -> Option<NumberSpelling> {
         match self {
             Self::Version2 => parse_number_spelling(text),
-            Self::Version3 | Self::Workbook => {
+            Self::Version3 | Self::Version4 | Self::Workbook => {
                 parse_spelling_by_digits(text).or_else(|| parse_accounting_zero(text))
             }
         }

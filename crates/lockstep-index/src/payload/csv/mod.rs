@@ -1,24 +1,26 @@
 //! CSV payloads: delimiter selection and row boundaries.
 
+mod ambiguity;
 mod converter;
 mod header;
-mod quote_errors;
-mod quote_scan;
+mod legacy_checks;
+mod quote_checks;
 mod respelling;
 mod row_checks;
 mod row_parser;
-mod unmatched_quotes;
+mod totals;
 
 use std::collections::BTreeMap;
 
+pub(super) use self::ambiguity::AmbiguityCheck;
+pub use self::ambiguity::WriteContext;
 pub(super) use self::converter::CsvConverter;
 pub(super) use self::header::CsvHeader;
 pub use self::header::split_type_suffix;
-pub(super) use self::quote_errors::join_misquoted_rows;
+use self::legacy_checks::UnmatchedQuoteCheck;
 pub(super) use self::respelling::respell_row;
 pub(super) use self::row_checks::check_csv_id;
 use self::row_parser::RowParser;
-use self::unmatched_quotes::UnmatchedQuoteCheck;
 use super::{Token, decode_utf8};
 use crate::document::SyntaxError;
 
@@ -29,15 +31,21 @@ const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
 pub(crate) enum CsvRules {
     Version2,
     Version3,
-    /// Version 3 for a converted sheet, whose delimiter and quotes do not come from its author.
+    /// Version 3 without `legacy_checks`.
+    Version4,
+    /// Version 4 for a converted sheet, whose delimiter and quotes do not come from its author.
     Workbook,
 }
 
 impl CsvRules {
-    pub const NEWEST: Self = Self::Version3;
+    pub const NEWEST: Self = Self::Version4;
 
     pub fn select_for_version(engine_version: u32) -> Self {
-        if engine_version < 3 { Self::Version2 } else { Self::Version3 }
+        match engine_version {
+            ..=2 => Self::Version2,
+            3 => Self::Version3,
+            4.. => Self::Version4,
+        }
     }
 }
 
@@ -67,7 +75,9 @@ pub(super) struct CsvSplitter {
     explicit_delimiter: Option<u8>,
     rules: CsvRules,
     parser: RowParser,
-    quote_check: UnmatchedQuoteCheck,
+    legacy_check: UnmatchedQuoteCheck,
+    /// Set before a payload is logged, unless it is strict.
+    pub ambiguity_check: Option<Box<AmbiguityCheck>>,
     pub header: Option<CsvHeader>,
     pub renamed_labels: BTreeMap<String, String>,
     /// Whether rows are converted before all are split. The decimal marks of the columns are then
@@ -81,7 +91,8 @@ impl CsvSplitter {
             explicit_delimiter,
             rules,
             parser: RowParser::new(b','),
-            quote_check: UnmatchedQuoteCheck::default(),
+            legacy_check: UnmatchedQuoteCheck::default(),
+            ambiguity_check: None,
             header: None,
             renamed_labels: BTreeMap::new(),
             is_streaming: false,
@@ -89,6 +100,16 @@ impl CsvSplitter {
     }
 
     pub fn read_token(&mut self, input: &[u8], is_last: bool) -> Result<Token, SyntaxError> {
+        let token = self.parse_token(input, is_last)?;
+        if let (Some(check), Token::Record(length) | Token::Separator(length)) =
+            (&mut self.ambiguity_check, &token)
+        {
+            check.advance_over(&input[..*length]);
+        }
+        Ok(token)
+    }
+
+    fn parse_token(&mut self, input: &[u8], is_last: bool) -> Result<Token, SyntaxError> {
         if matches!(input[0], b'\r' | b'\n') {
             return Ok(Token::Separator(1));
         }
@@ -100,6 +121,13 @@ impl CsvSplitter {
         let Some(length) = self.parser.parse_row(input, is_last)? else {
             return Ok(Token::Incomplete);
         };
+        if let Some(check) = &mut self.ambiguity_check {
+            check.check_row(&self.parser, &input[..length], self.header.as_ref())?;
+        }
+        if let CsvRules::Version2 | CsvRules::Version3 = self.rules {
+            let rules = self.header.as_ref().map_or(CsvRules::Version2, |header| header.rules);
+            self.parser.check_joined_rows(rules)?;
+        }
         if self.parser.get_content().trim_ascii().is_empty() {
             return Ok(Token::Separator(length));
         }
@@ -119,7 +147,7 @@ impl CsvSplitter {
         }
         if let Some(header) = &mut self.header {
             if self.rules == CsvRules::Version3 {
-                self.quote_check.check_row(&self.parser)?;
+                self.legacy_check.check_row(&self.parser)?;
             }
             if !self.is_streaming {
                 header.record_decimal_marks(&self.parser, &[]);
@@ -131,20 +159,10 @@ impl CsvSplitter {
             self.parser.skipped_space_count + 1 == self.parser.get_cell_count();
         let header =
             self.header.insert(CsvHeader::parse(&self.parser, &self.renamed_labels, self.rules)?);
-        self.parser.rules = self.rules;
         if self.is_streaming {
             header.assume_decimal_points();
         }
         Ok(Token::Separator(length))
-    }
-
-    /// Returns the length of the row that begins `input` if its quoted cells are closed, even if
-    /// `read_token` refuses it.
-    pub fn measure_row(&mut self, input: &[u8]) -> Option<usize> {
-        let rules = std::mem::replace(&mut self.parser.rules, CsvRules::Workbook);
-        let length = self.parser.parse_row(input, true).ok().flatten();
-        self.parser.rules = rules;
-        length
     }
 
     /// Configures the parser for the header row, or returns a token if `input` begins with none.

@@ -125,6 +125,11 @@ fn is_phrase(text: &str) -> bool {
         .any(|word| word.chars().take_while(|letter| letter.is_lowercase()).count() >= 3)
 }
 
+pub(super) fn is_totals_word(text: &str) -> bool {
+    let text = text.to_lowercase();
+    TOTALS_LABELS.into_iter().chain(ADDED_TOTALS_LABELS.split('|')).any(|known| known == text)
+}
+
 /// Also recognizes `Total général`, and the label of a group such as `Bosch Ergebnis`. One of
 /// `BRAND_LABELS` beside digits or capitals, as in `TOTAL QUARTZ`, is more likely a product.
 fn is_totals_label(label: &str) -> bool {
@@ -132,27 +137,25 @@ fn is_totals_label(label: &str) -> bool {
     // As in `Total 2 items` and `TOTAL EUR`.
     let other_words = words.clone().filter(|word| !is_count(word) && !is_qualifier(word));
     let unqualified_label = Vec::from_iter(other_words).join(" ");
-    let is_known = |text: &str| {
-        let text = text.to_lowercase();
-        TOTALS_LABELS.into_iter().chain(ADDED_TOTALS_LABELS.split('|')).any(|known| known == text)
-    };
-    if words.clone().any(is_qualifier) && is_known(&unqualified_label) {
+    if words.clone().any(is_qualifier) && is_totals_word(&unqualified_label) {
         return true;
     }
     let is_brand = |word: &str| BRAND_LABELS.iter().any(|brand| brand.eq_ignore_ascii_case(word));
     let mut outer_words = [words.next(), words.next_back()].into_iter().flatten();
     if SUBTOTAL_SUFFIXES.iter().any(|suffix| label.ends_with(suffix))
-        || outer_words.any(|word| is_known(word) && !is_brand(word))
+        || outer_words.any(|word| is_totals_word(word) && !is_brand(word))
     {
         return true;
     }
     let (first_word, rest) = label.split_once(' ').unwrap_or((label, ""));
     if label.bytes().any(|byte| byte.is_ascii_digit()) {
-        return label.starts_with(char::is_uppercase) && is_known(first_word) && is_phrase(rest);
+        return label.starts_with(char::is_uppercase)
+            && is_totals_word(first_word)
+            && is_phrase(rest);
     }
-    is_known(label)
-        || label.rsplit_once(' ').is_some_and(|(_, last_word)| is_known(last_word))
-        || (rest.contains(char::is_lowercase) && is_known(first_word))
+    is_totals_word(label)
+        || label.rsplit_once(' ').is_some_and(|(_, last_word)| is_totals_word(last_word))
+        || (rest.contains(char::is_lowercase) && is_totals_word(first_word))
 }
 
 /// Whether `id` has several words, and the row has other columns that are all empty.

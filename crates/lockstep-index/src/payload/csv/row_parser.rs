@@ -2,8 +2,7 @@
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use super::quote_errors::MAX_DOUBTFUL_RECORD_COUNT;
-use super::{CsvRules, reject};
+use super::reject;
 use crate::document::SyntaxError;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::payload::{check_document_size, decode_utf8};
@@ -17,8 +16,6 @@ pub(super) struct RowParser {
     /// Whether a space after a delimiter belongs to the delimiter, as in `id, name`.
     pub skips_space: bool,
     pub skipped_space_count: usize,
-    /// Selects the checks for joined rows.
-    pub rules: CsvRules,
     /// Whether each cell begins with a quote. Can be empty for a row without quotes.
     pub quoted_cells: Vec<bool>,
     reader: Box<Reader>,
@@ -33,7 +30,6 @@ impl RowParser {
             delimiter,
             skips_space: true,
             skipped_space_count: 0,
-            rules: CsvRules::Version2,
             quoted_cells: Vec::new(),
             reader,
             content: vec![0; MAX_PLAIN_ROW_BYTES],
@@ -110,7 +106,6 @@ impl RowParser {
                         ));
                     }
                     if record_end {
-                        self.check_joined_rows()?;
                         return Ok(Some(offset));
                     }
                     if self.skips_space
@@ -124,119 +119,6 @@ impl RowParser {
                 }
             }
         }
-    }
-
-    /// Rejects a row with a multi-line cell whose lines are also complete rows. Its opening quote
-    /// is then likely unclosed, and its closing one an inch mark in a later row.
-    fn check_joined_rows(&self) -> Result<(), SyntaxError> {
-        let last_column = self.get_cell_count() - 1;
-        if self.rules == CsvRules::Workbook
-            || last_column == 0
-            || memchr::memchr2(b'\r', b'\n', self.get_content()).is_none()
-        {
-            return Ok(());
-        }
-        // Prose has a space after a comma.
-        let count_delimiters = |line: &[u8]| {
-            memchr::memchr_iter(self.delimiter, line)
-                .filter(|offset| (line.get(offset + 1) == Some(&b' ')) == self.skips_space)
-                .count()
-        };
-        let count_all_delimiters = |line: &[u8]| memchr::memchr_iter(self.delimiter, line).count();
-        let has_padded_cell = self
-            .iterate_cell_bytes()
-            .any(|cell| cell.starts_with(b" ") && memchr::memchr2(b'\r', b'\n', cell).is_none());
-        let is_version_3 = self.rules == CsvRules::Version3;
-        for (column, cell) in self.iterate_cell_bytes().enumerate() {
-            if is_version_3 && self.is_between_ditto_marks(column, cell) {
-                return reject(
-                    "a quoted field spans lines that are each a complete row, so its quotes are \
-                     probably ditto marks (replace each by its value, or upload the file as JSON \
-                     if the lines are one value)",
-                );
-            }
-            let lines = cell.split(|byte| b"\r\n".contains(byte));
-            let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
-            let [first, inner @ .., last] = lines.as_slice() else { continue };
-            let are_rows = |count_delimiters: &dyn Fn(&[u8]) -> usize| {
-                count_delimiters(first) >= last_column - column
-                    && inner.iter().all(|line| count_delimiters(line) == last_column)
-                    && count_delimiters(last) == column
-            };
-            if (are_rows(&count_delimiters)
-                || (is_version_3
-                    && are_rows(&count_all_delimiters)
-                    && self.are_spaces_padding(&lines, has_padded_cell)))
-                && (!inner.is_empty() || ends_with_size(last))
-                && !(is_version_3 && self.has_only_decimal_commas(column, &lines, count_delimiters))
-            {
-                return reject(format!(
-                    "a quoted field spans {} lines that are each a complete row, so its quote is \
-                     probably not closed (double the quotes inside quoted fields, or upload the \
-                     file as JSON if the lines are one value)",
-                    lines.len()
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether `count_delimiters` finds only commas inside numbers, as in `Height: 52,9`, in the
-    /// `lines` of the cell in `column`. After a cell such as `OC 90`, such a comma may end a cell.
-    fn has_only_decimal_commas(
-        &self,
-        column: usize,
-        lines: &[&[u8]],
-        count_delimiters: impl Fn(&[u8]) -> usize,
-    ) -> bool {
-        let ends_with_number = |cell: &[u8]| cell.contains(&b' ') && ends_with_size(cell);
-        self.delimiter == b','
-            && !self.skips_space
-            && column > 0
-            && !self.iterate_cell_bytes().take(column).any(ends_with_number)
-            && lines.iter().all(|line| count_delimiters(line) == count_decimal_commas(line))
-    }
-
-    /// Whether the spaces after the delimiters in the `lines` of a cell are padding, and not prose.
-    /// The less its last line looks like a row, the more padded cells that takes.
-    fn are_spaces_padding(&self, lines: &[&[u8]], has_padded_cell: bool) -> bool {
-        let encloses_padded_cell = lines
-            .iter()
-            .any(|line| line.split(|&byte| byte == self.delimiter).skip(1).any(is_padded));
-        let last_line = lines[lines.len() - 1];
-        // Many complete rows before an inch mark are as much evidence as a padded cell.
-        let has_padded_cell = has_padded_cell
-            || (lines.len() > MAX_DOUBTFUL_RECORD_COUNT && ends_with_size(last_line));
-        let Some(offset) = memchr::memrchr(self.delimiter, last_line) else {
-            return encloses_padded_cell && has_padded_cell;
-        };
-        match (last_line[..offset].last(), last_line.get(offset + 1)) {
-            // A padded cell cannot begin with a stray quote, so that column has no padding.
-            (_, next_byte) if (next_byte == Some(&b' ')) != self.skips_space => false,
-            // As in `Sizes 8,10`.
-            (Some(b'0'..=b'9'), Some(b'0'..=b'9')) => encloses_padded_cell,
-            _ => encloses_padded_cell || has_padded_cell,
-        }
-    }
-
-    /// Whether the quotes around `cell` are each a whole cell in `column` of a row. The first row may
-    /// omit its last cells.
-    fn is_between_ditto_marks(&self, column: usize, cell: &[u8]) -> bool {
-        let is_boundary = |byte: &u8| [self.delimiter, b'\r', b'\n'].contains(byte);
-        let mut bytes = cell.iter().filter(|byte| **byte != b' ' || is_boundary(byte));
-        if !(bytes.next().is_some_and(is_boundary) && bytes.next_back().is_some_and(is_boundary))
-            || bytes.all(is_boundary)
-        {
-            return false;
-        }
-        let last_column = self.get_cell_count() - 1;
-        let quoted_cell = [b"\"", cell, b"\""].concat();
-        let lines = quoted_cell.split(|byte| b"\r\n".contains(byte)).filter(|it| !it.is_empty());
-        let counts = lines.map(|line| memchr::memchr_iter(self.delimiter, line).count());
-        matches!(Vec::from_iter(counts)[..], [first, ref inner @ .., last]
-            if (first == last_column - column || (1..last_column - column).contains(&first))
-                && last == column
-                && inner.iter().all(|&count| count == last_column))
     }
 
     pub fn get_cell_count(&self) -> usize {
@@ -260,43 +142,19 @@ impl RowParser {
     }
 }
 
-/// Whether `text` has the spaces that an accounting format exports, as in ` $1.50 ` and ` POA `. A
-/// negative amount has a parenthesis in place of the last one, and a right-aligned one has none.
-fn is_padded(text: &[u8]) -> bool {
-    match text {
-        [b' '] | [b' ', .., b' '] => true,
-        [b' ', b' ', .., b'.' | b',', b'0'..=b'9', b'0'..=b'9'] => true,
-        // A currency such as `kr` is shorter than most words.
-        [b' ', b' ', .., b'0'..=b'9'] => {
-            !text.windows(3).any(|it| it.iter().all(u8::is_ascii_lowercase))
-        }
-        [b' ', .., b')'] => !text.iter().any(u8::is_ascii_lowercase),
-        _ => false,
-    }
-}
-
-/// Counts the commas between digits, except in the first word, which may be an id and a size.
-fn count_decimal_commas(line: &[u8]) -> usize {
-    // As in `1200,14.50`.
-    let has_decimal_point = |fraction: &[u8]| {
-        let digit_count = fraction.iter().take_while(|byte| byte.is_ascii_digit()).count();
-        matches!(fraction[digit_count..], [b'.', b'0'..=b'9', ..])
-    };
-    (0..line.len())
-        .map(|offset| &line[offset..])
-        .skip_while(|rest| rest[0] != b' ')
-        .filter(|rest| {
-            matches!(rest, [b'0'..=b'9', b',', b'0'..=b'9', ..]) && !has_decimal_point(&rest[2..])
-        })
-        .count()
-}
-
 /// Whether a quote after `text` would be an inch mark.
 pub(super) fn ends_with_size(text: &[u8]) -> bool {
     match text.last() {
         Some(byte) if byte.is_ascii_graphic() => byte.is_ascii_digit(),
         _ => String::from_utf8_lossy(text).trim_end().ends_with(char::is_numeric),
     }
+}
+
+/// Whether a quote after `text` may be an inch mark, or the partner of a typographic quote.
+pub(super) fn may_precede_inner_quote(text: &[u8]) -> bool {
+    ends_with_size(text)
+        || (!text.is_ascii()
+            && String::from_utf8_lossy(text).matches(['„', '“', '”']).count() % 2 == 1)
 }
 
 /// Rejects a quoted cell that is not closed where it ends. The lenient parser would silently join

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use lockstep_index::split_type_suffix;
+use lockstep_index::{WriteContext, split_type_suffix};
 
 use super::ImportOptions;
 use super::column_types::infer_column_types;
@@ -26,8 +26,18 @@ pub(super) async fn read_matched_rows(
     // Every row of a full feed takes the version of the feed.
     let version_column =
         index.filter(|_| !options.delete_missing).and_then(|index| index.version_attribute.clone());
-    let mut read_options =
-        ReadOptions { omits_empty_cells: options.update, version_column, ..Default::default() };
+    let stored_key = index.and_then(|index| index.primary_key.as_deref());
+    let primary_key = options.primary_key.as_deref().or(stored_key);
+    let write = WriteContext {
+        primary_key: primary_key.map(str::to_owned),
+        deletes_missing: options.delete_missing,
+    };
+    let mut read_options = ReadOptions {
+        write,
+        omits_empty_cells: options.update,
+        version_column,
+        ..Default::default()
+    };
     for (column, label) in &options.map {
         ensure!(
             source.is_csv() || split_type_suffix(label).1.is_empty(),
@@ -52,8 +62,6 @@ pub(super) async fn read_matched_rows(
         rows = Rows::read(source, &read_options)?;
     }
 
-    let stored_key = index.and_then(|index| index.primary_key.as_deref());
-    let primary_key = options.primary_key.as_deref().or(stored_key);
     let read_again = |rows: Rows, source: &Source, read_options: &ReadOptions| {
         drop(rows);
         let mut rows = Rows::read(source, read_options)?;

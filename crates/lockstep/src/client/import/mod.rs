@@ -223,11 +223,14 @@ fn build_request(
     let (media_type, delimiter) = match format {
         DocumentFormat::Json => ("application/json", None),
         DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => ("application/x-ndjson", None),
-        DocumentFormat::Csv { delimiter } => ("text/csv", delimiter),
+        DocumentFormat::Csv { delimiter } | DocumentFormat::StrictCsv { delimiter } => {
+            ("text/csv", delimiter)
+        }
     };
     let parameters = [
         ("primaryKey", options.primary_key.clone()),
         ("csvDelimiter", delimiter.map(|byte| char::from(byte).into())),
+        ("csvMode", matches!(format, DocumentFormat::StrictCsv { .. }).then(|| "strict".into())),
         ("skipCreation", options.skips_creation().then(|| "true".into())),
         ("deleteMissing", options.delete_missing.then(|| "true".into())),
         ("filter", options.filter.clone()),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_index::{
-    RawField, RowOptions, infer_primary_key, iterate_fields, read_payload_rows, read_row_id,
-    split_type_suffix, unescape_string,
+    RawField, RowOptions, WriteContext, infer_primary_key, iterate_fields, read_payload_rows,
+    read_row_id, split_type_suffix, unescape_string,
 };
 use lockstep_types::DocumentFormat;
 
@@ -31,6 +31,7 @@ pub(super) struct RejectedRow {
 
 #[derive(Clone, Default)]
 pub(super) struct ReadOptions {
+    pub write: WriteContext,
     pub renamed_columns: BTreeMap<String, String>,
     /// The attributes of typed columns in which other text stays text.
     pub mixed_attributes: BTreeSet<String>,
@@ -73,6 +74,7 @@ impl Rows {
         };
         let row_options = RowOptions {
             format: source.format,
+            write: options.write.clone(),
             charset: source.charset.as_deref(),
             renamed_columns: options.renamed_columns.clone(),
             mixed_attributes: options.mixed_attributes.clone(),
@@ -95,7 +97,6 @@ impl Rows {
         rows.columns.extend(header.labels);
         rows.preamble =
             source.sheet.as_ref().map_or(header.text, |sheet| sheet.rejects_header.clone());
-        rows.is_modified |= header.differs_in_version_2;
         Ok(rows)
     }
 

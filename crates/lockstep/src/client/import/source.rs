@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
@@ -26,6 +26,12 @@ enum FileFormat {
     Xlsx,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum CsvMode {
+    /// Read a table as it is written, without the checks for a second reading
+    Strict,
+}
+
 #[derive(clap::Args)]
 pub(super) struct SourceOptions {
     /// File format [default: from the file extension]
@@ -40,6 +46,9 @@ pub(super) struct SourceOptions {
     /// The character between CSV fields
     #[arg(long)]
     csv_delimiter: Option<char>,
+    /// How to read CSV or a workbook [default: refuse one that has two readings]
+    #[arg(long, value_name = "MODE")]
+    csv_mode: Option<CsvMode>,
 }
 
 #[derive(Clone)]
@@ -67,13 +76,21 @@ impl Source {
         let delimiter = options.csv_delimiter.map(u8::try_from).transpose().ok();
         let delimiter = delimiter.context("--csv-delimiter must be an ASCII character")?;
         let bytes = read_bytes(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let select_csv_format = |delimiter| match options.csv_mode {
+            Some(CsvMode::Strict) => DocumentFormat::StrictCsv { delimiter },
+            None => DocumentFormat::Csv { delimiter },
+        };
         let format = match file_format {
+            FileFormat::Json | FileFormat::Ndjson if options.csv_mode.is_some() => {
+                bail!("--csv-mode applies only to CSV, TSV and workbooks")
+            }
             FileFormat::Json => DocumentFormat::Json,
             FileFormat::Ndjson => DocumentFormat::Ndjson,
-            FileFormat::Csv => DocumentFormat::Csv { delimiter },
-            FileFormat::Tsv => DocumentFormat::Csv { delimiter: delimiter.or(Some(b'\t')) },
+            FileFormat::Csv => select_csv_format(delimiter),
+            FileFormat::Tsv => select_csv_format(delimiter.or(Some(b'\t'))),
             FileFormat::Xlsx => {
                 return Self::convert_sheet(
+                    select_csv_format(Some(b',')),
                     bytes.into(),
                     options.sheet.clone(),
                     CodeColumns::default(),
@@ -85,13 +102,13 @@ impl Source {
     }
 
     fn convert_sheet(
+        format: DocumentFormat,
         workbook: Bytes,
         name: Option<String>,
         code_columns: CodeColumns,
         rejects: &SheetRejects,
     ) -> Result<Self> {
         let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejects)?;
-        let format = DocumentFormat::Csv { delimiter: Some(b',') };
         Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
     }
 
@@ -105,6 +122,7 @@ impl Source {
         let Some(sheet) = &self.sheet else { return Ok(self.clone()) };
         let rows = lines.iter().map(|line| sheet.line_rows[line - 1]).collect();
         Self::convert_sheet(
+            self.format,
             sheet.workbook.clone(),
             sheet.name.clone(),
             sheet.code_columns.clone(),
@@ -124,6 +142,7 @@ impl Source {
             return Ok(None);
         }
         Self::convert_sheet(
+            self.format,
             sheet.workbook.clone(),
             sheet.name.clone(),
             code_columns,
@@ -133,7 +152,7 @@ impl Source {
     }
 
     pub fn is_csv(&self) -> bool {
-        matches!(self.format, DocumentFormat::Csv { .. })
+        self.format.is_csv()
     }
 
     /// Returns why the sheet row of a line is invalid, if its text does not show that.

@@ -121,13 +121,10 @@ impl<'a> StoredIndex<'a> {
         Ok(())
     }
 
-    /// For a key without `settings.get`. A node of release 0.2 refuses the parameter with 400.
+    /// For a key without `settings.get`.
     async fn fetch_configured_attributes(&mut self) -> Result<()> {
         let path = format!("{}/stats?showConfiguredAttributes=true", self.path);
-        let stats = match self.submitter.fetch_json(Method::GET, &path, None).await {
-            Err(error) if get_status(&error) == Some(StatusCode::BAD_REQUEST) => return Ok(()),
-            result => result?,
-        };
+        let stats = self.submitter.fetch_json(Method::GET, &path, None).await?;
         collect_configured_attributes(
             &stats["configuredAttributes"],
             &mut self.configured_attributes,

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use lockstep_index::{RowOptions, iterate_fields, read_payload_rows, read_row_id, unescape_string};
+use lockstep_index::{
+    RowOptions, WriteContext, iterate_fields, read_payload_rows, read_row_id, unescape_string,
+};
 use lockstep_types::DocumentFormat;
 
 use super::rows::Row;
@@ -37,6 +39,7 @@ pub(super) fn encode_csv(rows: &[Row], primary_key: &str) -> Option<Vec<u8>> {
 
     let options = RowOptions {
         format: ENCODED_FORMAT,
+        write: WriteContext { primary_key: Some(primary_key.to_owned()), ..Default::default() },
         charset: None,
         renamed_columns: Default::default(),
         mixed_attributes: Default::default(),
