@@ -5,12 +5,12 @@ mod table;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_types::versions::select_analyzer_version;
 use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
 pub use self::table::IndexTable;
 use crate::analysis::{SynonymMap, Tokenizer};
+use crate::migration::TaskRules;
 use crate::schema::Schema;
 use crate::segment::{FloorTable, GroupId, IndexDictionary, SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
@@ -42,6 +42,11 @@ impl Version {
     /// Whether a merge is planned and not yet installed.
     pub fn has_pending_merges(&self) -> bool {
         self.indexes.iterate_merging().next().is_some()
+    }
+
+    /// The rules under which a task is prepared.
+    pub(crate) fn predict_task_rules(&self) -> TaskRules {
+        TaskRules::predict_next(self.position.map(|_| self.engine_version))
     }
 
     /// The state digest, which replicas compare after every batch.
@@ -142,7 +147,10 @@ impl IndexView {
                 epoch,
                 ..Default::default()
             },
-            schema: Schema::new(Settings::default(), select_analyzer_version(engine_version)),
+            schema: Schema::new(
+                Settings::default(),
+                TaskRules { engine_version }.get_index_label(),
+            ),
             segments: Vec::new(),
             floors: FloorTable::default(),
             dictionary: IndexDictionary::default(),

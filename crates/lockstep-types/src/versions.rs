@@ -3,6 +3,9 @@
 //! A format's `current` version rises when an older build would misread it. Adding a tagged field
 //! with a default does not need a new version. Data of version 1 is converted once, by the
 //! `migration` module of the crate that owns it, and is outside these ranges.
+//!
+//! Text, column and scalar sections of any other version are never parsed, but rebuilt from the
+//! documents. A change to one needs only a higher version here.
 
 /// The newest cluster version that this build implements. The replicated cluster version rises to
 /// the lowest value among the members, and gates new log entries, settings and indexing behavior.
@@ -15,21 +18,11 @@ pub const TASK_STORE: Format = Format::new("task store", 2, 2);
 pub const PAYLOAD_STORE: Format = Format::new("payload store", 1, 1);
 pub const INDEX_MANIFEST: Format = Format::new("index manifest", 2, 2);
 pub const DOCUMENT_SECTION: Format = Format::new("document section", 2, 2);
-pub const TEXT_SECTION: Format = Format::new("text section", 2, 2);
-pub const COLUMN_SECTION: Format = Format::new("column section", 2, 2);
-pub const SCALAR_SECTION: Format = Format::new("scalar section", 2, 2);
-/// Covers tokenization, folding, stemming and the Unicode tables that they use. An index keeps the
-/// analyzer that it was created with.
-pub const ANALYZER: Format = Format::new("analyzer", 2, 3);
+/// Also covers the analyzer: tokenization, folding, stemming and their Unicode tables.
+pub const TEXT_SECTION: Format = Format::new("text section", 3, 3);
+pub const COLUMN_SECTION: Format = Format::new("column section", 3, 3);
+pub const SCALAR_SECTION: Format = Format::new("scalar section", 3, 3);
 pub const BACKUP: Format = Format::new("backup", 2, 2);
-
-/// Returns the analyzer of an index that a batch of `engine_version` creates.
-pub fn select_analyzer_version(engine_version: u32) -> u32 {
-    // Each analyzer has the number of the cluster version that introduced it.
-    const ANALYZER_VERSIONS: &[u32] = &[2, 3];
-    let mut versions = ANALYZER_VERSIONS.iter().copied();
-    versions.rfind(|version| *version <= engine_version).unwrap_or(ANALYZER.oldest_readable)
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {

@@ -54,11 +54,6 @@ impl WorkContext {
         }
     }
 
-    /// Restores [`Self::REQUEST_UNITS`], for a request that is executed again from its start.
-    pub fn reset_budget(&self) {
-        self.0.remaining_units.store(Self::REQUEST_UNITS, Relaxed);
-    }
-
     pub fn check_cancellation(&self) -> Result<(), WorkError> {
         if self.0.is_canceled.load(Relaxed) { Err(WorkError::Canceled) } else { Ok(()) }
     }

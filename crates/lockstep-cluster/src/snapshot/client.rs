@@ -141,8 +141,11 @@ impl SnapshotClient {
         let retention_floor = self.context.consensus.read_state(get_retention_floor);
         let applied_batch_count = count_batches(self.state.get_progress().staged_position);
         let min_batch_count = retention_floor.max(applied_batch_count + 1);
-        let open_request =
-            OpenSnapshot { receiver_name: self.context.name.clone(), min_batch_count };
+        let open_request = OpenSnapshot {
+            receiver_name: self.context.name.clone(),
+            min_batch_count,
+            can_rebuild_sections: true,
+        };
         let offers = self.open_sources(&open_request).await;
         let (source, target) =
             self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;

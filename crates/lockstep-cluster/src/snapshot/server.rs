@@ -21,6 +21,9 @@ pub(super) const MAX_CHUNK_BYTES: u64 = 2 << 20;
 pub(super) struct OpenSnapshot {
     pub receiver_name: String,
     pub min_batch_count: u64,
+    /// False for release 0.3.0, which gets no offer because it cannot open this release's checkpoints.
+    #[serde(default)]
+    pub can_rebuild_sections: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,12 +95,13 @@ impl SnapshotServer {
     }
 
     async fn handle_open_snapshot(self: Arc<Self>, request: OpenSnapshot) -> Option<SnapshotOffer> {
-        let OpenSnapshot { receiver_name, min_batch_count } = request;
+        let OpenSnapshot { receiver_name, min_batch_count, can_rebuild_sections } = request;
         let is_recent =
             |checkpoint: &Arc<Checkpoint>| checkpoint.position.batch_uid + 1 >= min_batch_count;
         let newest = self
             .get_verified_checkpoint()
             .filter(is_recent)
+            .filter(|_| can_rebuild_sections)
             .filter(|_| receiver_name != self.context.name)?;
         let mut holds = self.holds.lock();
         let held = holds.remove(&receiver_name).map(|hold| hold.0).filter(is_recent);

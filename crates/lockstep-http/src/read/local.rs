@@ -6,7 +6,6 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::HeaderName;
 use lockstep_cluster::read::{LocalOutcome, ReadExecutor, ReadGate, VersionCheck};
-use lockstep_index::columns::run_without_waiting;
 use lockstep_types::{ApiError, ErrorCode};
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
@@ -23,8 +22,6 @@ use crate::response::{
 
 static LAST_APPLIED_HEADER: HeaderName = HeaderName::from_static("lockstep-last-applied-task-uid");
 static STALENESS_HEADER: HeaderName = HeaderName::from_static("lockstep-staleness-ms");
-
-const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct HttpRead<'a> {
     pub api: &'a Api,
@@ -85,7 +82,7 @@ impl ReadExecutor for HttpRead<'_> {
             Ok(access) => &*access,
             Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
         };
-        let mut permits =
+        let permits =
             match acquire_permits(api, request, body.len(), *wait_timeout, gate.has_waited()).await
             {
                 Ok(permits) => permits,
@@ -98,7 +95,7 @@ impl ReadExecutor for HttpRead<'_> {
         let (freshness, result) = match gate.check_version(version.position) {
             VersionCheck::Unsuitable => return LocalOutcome::Unsuitable,
             VersionCheck::Refused(freshness, error) => (freshness, Err(error)),
-            VersionCheck::Accepted(freshness) => loop {
+            VersionCheck::Accepted(freshness) => {
                 let run = || {
                     let context =
                         ReadContext { api, request, access, version: &version, freshness };
@@ -109,24 +106,11 @@ impl ReadExecutor for HttpRead<'_> {
                         }
                     })
                 };
-                let build = match api.engine.run_checked_read(&version, || run_without_waiting(run))
-                {
-                    Ok(Ok(result)) => break (freshness, result),
-                    Ok(Err(build)) => build,
+                match api.engine.run_checked_read(&version, run) {
+                    Ok(result) => (freshness, result),
                     Err(error) => return LocalOutcome::Failed(error),
-                };
-                // The read keeps `version`, which needs only a finite number of builds.
-                drop(permits);
-                while !build.is_finished() {
-                    tokio::time::sleep(BUILD_POLL_INTERVAL).await;
                 }
-                request.work.reset_budget();
-                permits = match acquire_permits(api, request, body.len(), *wait_timeout, true).await
-                {
-                    Ok(permits) => permits,
-                    Err(error) => return refuse_admission(error),
-                };
-            },
+            }
         };
         drop(permits);
 

@@ -66,9 +66,7 @@ pub(crate) fn build_scope_check(
     index_uid: &str,
     filter: Value,
 ) -> Option<Arc<dyn Precondition>> {
-    if !has_version_2_rules(&api.node)
-        || !parse_deletion_filter(&filter).ok()?.differs_in_version_2()
-    {
+    if !has_version_2_rules(&api.node) || parse_deletion_filter(&filter).is_err() {
         return None;
     }
     let (node, engine) = (api.node.clone(), api.engine.clone());

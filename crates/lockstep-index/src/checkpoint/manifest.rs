@@ -8,16 +8,17 @@ use std::sync::Arc;
 use itertools::Itertools;
 use lockstep_types::Checkpoint;
 use lockstep_types::encoding::{append_tagged, decode_tagged};
-use lockstep_types::versions::{ANALYZER, Format, INDEX_MANIFEST};
+use lockstep_types::versions::{DOCUMENT_SECTION, Format, INDEX_MANIFEST};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::migration::IndexLabel;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
 use crate::segment::{
-    DictionaryAge, FloorTable, Generation, GroupId, IndexDictionary, LiveSet, OpenSection,
-    PatchStack, SectionFormat, SegmentId, SegmentMetadata,
+    DerivedSections, DictionaryAge, FloorTable, Generation, GroupId, IndexDictionary, LiveSet,
+    OpenSection, PatchStack, SectionFormat, SegmentBuilder, SegmentId, SegmentMetadata,
 };
 use crate::storage::{FileStore, Section, SectionLocation, StoredFile, create_corruption_error};
 use crate::version::{IndexMetadata, PendingMerge};
@@ -39,7 +40,8 @@ struct IndexRecord {
     uid: String,
     metadata: IndexMetadata,
     settings: SectionId,
-    analyzer_version: u32,
+    #[serde(rename = "analyzer_version")]
+    label: IndexLabel,
     dictionary: DictionaryRecord,
     floor_layers: Vec<SectionId>,
     segments: Vec<SegmentRecord>,
@@ -148,7 +150,7 @@ impl RecordEncoder {
             uid: uid.clone(),
             metadata: index.metadata.clone(),
             settings: self.encode_section(&index.schema.section),
-            analyzer_version: index.schema.analyzer_version,
+            label: index.schema.label,
             dictionary: self.encode_dictionary(&index.dictionary),
             floor_layers: index
                 .floors
@@ -185,7 +187,8 @@ pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexF
     })
 }
 
-/// Opens the indexes of `checkpoint`, whose verified files are `files`.
+/// Opens the indexes of `checkpoint`, whose verified files are `files`. The result must pass
+/// through `rebuild_unreadable_sections` before it is read.
 pub(super) fn open_version(
     store: &FileStore,
     checkpoint: &Checkpoint,
@@ -231,10 +234,17 @@ impl RecordDecoder<'_> {
     }
 
     fn open_index(&self, record: IndexRecord) -> io::Result<(String, Arc<IndexView>)> {
-        check_version(ANALYZER, record.analyzer_version)?;
-        let schema = Schema::open(self.get_section(record.settings), record.analyzer_version)?;
+        let schema = Schema::open(self.get_section(record.settings), record.label)?;
+        let dictionary = self.open_dictionary(record.dictionary);
+        let builder = SegmentBuilder {
+            files: self.store,
+            schema: &schema,
+            primary_key: record.metadata.primary_key.as_deref().unwrap_or_default(),
+            dictionary: &dictionary,
+            is_cancelled: &|| false,
+        };
         let open_segments =
-            |records| map_in_parallel(records, |record| self.open_segment(&record, &schema));
+            |records| map_in_parallel(records, |record| self.open_segment(&record, builder));
         let open_merge = |record: MergeRecord| {
             let merge = PendingMerge {
                 pinned_inputs: record.pinned_inputs.map(open_segments).transpose()?,
@@ -245,12 +255,12 @@ impl RecordDecoder<'_> {
             io::Result::Ok((record.group, Arc::new(merge)))
         };
         let index = IndexView {
-            metadata: record.metadata,
             segments: open_segments(record.segments)?,
             floors: FloorTable::open(record.floor_layers.iter().map(|&id| self.get_section(id)))?,
-            dictionary: self.open_dictionary(record.dictionary),
             pending_merges: record.pending_merges.into_iter().map(open_merge).try_collect()?,
             queued_folds: record.queued_folds.into_iter().map(open_merge).try_collect()?,
+            metadata: record.metadata,
+            dictionary,
             schema,
         };
         Ok((record.uid, Arc::new(index)))
@@ -259,21 +269,27 @@ impl RecordDecoder<'_> {
     fn open_kind<Reader: SectionFormat>(
         &self,
         record: &SegmentRecord,
+        open: impl FnOnce(Arc<Section>, u32) -> io::Result<Arc<OpenSection<Reader>>>,
     ) -> io::Result<Arc<OpenSection<Reader>>> {
         let missing =
             || create_format_error(format!("a segment has no `{}` section", Reader::KIND));
         let &(version, id) = record.sections.get(Reader::KIND).ok_or_else(missing)?;
-        check_version(Reader::FORMAT, version)?;
-        OpenSection::open(self.get_section(id), version)
+        open(self.get_section(id), version)
     }
 
-    fn open_segment(&self, record: &SegmentRecord, schema: &Schema) -> io::Result<SegmentView> {
+    fn open_segment(
+        &self,
+        record: &SegmentRecord,
+        builder: SegmentBuilder,
+    ) -> io::Result<SegmentView> {
         let mut segment = SegmentView::new(
-            schema,
-            self.open_kind(record)?,
-            self.open_kind(record)?,
-            self.open_kind(record)?,
-            self.open_kind(record)?,
+            self.open_kind(record, |section, version| {
+                check_version(DOCUMENT_SECTION, version)?;
+                OpenSection::open(section, version)
+            })?,
+            self.open_kind(record, |it, version| builder.open_derived_section(it, version))?,
+            self.open_kind(record, |it, version| builder.open_derived_section(it, version))?,
+            self.open_kind(record, |it, version| builder.open_derived_section(it, version))?,
         );
         segment.id = *self.segment_ids.lock().entry(record.id).or_insert(segment.id);
         segment.metadata = record.metadata;
@@ -281,7 +297,9 @@ impl RecordDecoder<'_> {
         let layers = record.patch_layers.iter();
         segment.patches =
             PatchStack::open(layers.map(|&(id, generation)| (self.get_section(id), generation)))?;
-        segment.rebuild_overlay(self.store, schema);
+        if DerivedSections::find_unreadable(&segment).is_empty() {
+            segment.rebuild_overlay(self.store, builder.schema);
+        }
         Ok(segment)
     }
 }

@@ -1,6 +1,7 @@
 //! Checkpoints: creation, atomic commit, recovery, installation, and the retention of their files.
 
 mod manifest;
+mod rebuild;
 mod scrub;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ pub(crate) use scrub::Scrubber;
 use self::manifest::{
     decode_versioned, encode_manifest, encode_versioned, list_sections, open_version,
 };
+use self::rebuild::rebuild_unreadable_sections;
 use crate::parallel::map_in_parallel;
 use crate::publisher::VersionPublisher;
 use crate::storage::{
@@ -259,13 +261,22 @@ impl Checkpointer {
             }
             let files = map_in_parallel(checkpoint.files.clone(), |id| self.files.open_file(id))?;
             let version = open_version(&self.files, &checkpoint, files)?;
+            let mut version = Version { page_error_count, ..version };
             // The process that renamed the checkpoint file may have ended before it synced that.
             if let Err(error) = self.files.disk().sync_directory(self.files.directory()) {
                 tracing::warn!(%error, "cannot sync the index directory; deleting no file until a commit");
                 self.retention.lock().committed = Some(checkpoint);
-                return Ok(version);
+            } else {
+                self.retention.lock().set_committed(Some(checkpoint));
             }
-            self.retention.lock().set_committed(Some(checkpoint));
+            // Each commit releases old sections, and lets a restart continue from there.
+            let mut commit_version = |version: &Version| {
+                let checkpoint = self.write_version(version)?;
+                self.commit_checkpoint(checkpoint.clone()).map(|()| stored = checkpoint)
+            };
+            if rebuild_unreadable_sections(&self.files, &mut version, &mut commit_version)? {
+                commit_version(&version)?;
+            }
             Ok(version)
         });
         let result = result.map(|version| Version { page_error_count, ..version });
@@ -312,7 +323,12 @@ impl Checkpointer {
             self.files.find_intact_file(id).map_or_else(|| self.files.open_file(id), Ok)
         };
         let files = map_in_parallel(checkpoint.files.clone(), open_file)?;
-        let version = Version { page_error_count, ..open_version(&self.files, checkpoint, files)? };
+        let mut version =
+            Version { page_error_count, ..open_version(&self.files, checkpoint, files)? };
+        // The committed checkpoint stays that of the published version until the rebuild is complete.
+        if rebuild_unreadable_sections(&self.files, &mut version, |_| Ok(()))? {
+            return self.install_version(version);
+        }
         self.sync_files(&list_sections(&version))?;
         self.commit_and_publish(Arc::new(checkpoint.clone()), version)
     }

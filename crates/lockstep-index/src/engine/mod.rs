@@ -25,6 +25,7 @@ use self::background::BackgroundThreads;
 use self::preparer::Preparer;
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
+use crate::migration::TaskRules;
 use crate::priority::{PoolThreads, create_foreground_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
@@ -256,7 +257,8 @@ impl Engine {
             return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
         }
         version.engine_version = batch.engine_version;
-        let has_version_1_rules = batch.engine_version == migration::ENGINE_VERSION;
+        let has_version_1_rules =
+            TaskRules { engine_version: batch.engine_version }.has_version_1_tasks();
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         for task in &batch.tasks {
             let preparation = preparer.take_preparation(task);

@@ -14,7 +14,7 @@ use crate::columns::layout::{
     format_element_reference, format_references_path,
 };
 use crate::columns::*;
-use crate::{SegmentView, get_top_level_name, iterate_parent_paths, strip_parent_path};
+use crate::{SegmentView, iterate_parent_paths, strip_parent_path};
 
 /// `'a` is the lifetime of the segment, and `'w` that of the request.
 #[derive(Clone, Copy)]
@@ -33,21 +33,12 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         Self { scope: Scope::from_segment(segment), depth: 0, enclosing_table: None, work }
     }
 
-    fn is_canceled(self) -> bool {
-        self.work.is_some_and(|work| work.check_cancellation().is_err())
+    pub fn from_table(table: Table<'a>) -> Self {
+        Self { scope: Scope::from_table(table), depth: 0, enclosing_table: None, work: None }
     }
 
-    /// Returns a binder whose columns are exact for the element conditions in `expression` that
-    /// have the top-level name of `path`.
-    fn apply_corrections(self, expression: &Expression, path: &str) -> Self {
-        let name = get_top_level_name(path);
-        let scope = self.scope.apply_corrections(|segment| {
-            expression.has_matching_elements(&|path, inner| {
-                get_top_level_name(path) == name
-                    && SectionCorrections::is_required(segment, path, inner.matches_empty_object())
-            })
-        });
-        Self { scope, ..self }
+    fn is_canceled(self) -> bool {
+        self.work.is_some_and(|work| work.check_cancellation().is_err())
     }
 
     pub fn bind_expression(self, expression: &'w Expression) -> Node<'w> {
@@ -75,17 +66,12 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     )
                 }
             }
-            Expression::Elements { path, inner, has_version_2_rules } => {
-                let binder = if *has_version_2_rules {
-                    self
-                } else {
-                    self.apply_corrections(expression, path)
-                };
-                let arrays = binder.bind_arrays(expression).into_iter();
+            Expression::Elements { path, inner } => {
+                let arrays = self.bind_arrays(expression).into_iter();
                 let mut operands = Vec::from_iter(arrays.map(|(_, field, codes)| {
                     Node::new(expression, self.create_leaf(field, codes, None))
                 }));
-                match binder.bind_object(expression, path, inner) {
+                match self.bind_object(expression, path, inner) {
                     None if operands.len() == 1 => return operands.remove(0),
                     object => operands.extend(object),
                 }
@@ -134,7 +120,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         expression: &'w Expression,
     ) -> Vec<(Cow<'w, str>, FieldView<'a>, RunCodes)> {
         let (path, own_array) = match expression {
-            Expression::Elements { path, inner, .. } => (path, Some((path.as_str(), &**inner))),
+            Expression::Elements { path, inner } => (path, Some((path.as_str(), &**inner))),
             Expression::Condition { path, .. } => (path, None),
             _ => return Vec::new(),
         };
@@ -155,7 +141,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             let expression = strict.as_ref().unwrap_or(expression);
             let resolve_elements = |table: Table<'a>, column: &Column<'a>, depth| {
                 let (scope, enclosing_table) =
-                    (Scope::from_elements(column), is_dotted.then_some(table));
+                    (Scope::from_table(column.get_element_table()), is_dotted.then_some(table));
                 let binder = Self { scope, depth, enclosing_table, ..self };
                 column.get_cached_codes(key, || binder.find_elements(column, expression))
             };
@@ -210,21 +196,20 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
     /// Opens the field at `path`, restricted to the elements that satisfy an element condition of
     /// `filter` on an object that holds it, if there is one.
     pub fn open_restricted_field(self, filter: &'w Expression, path: &str) -> FieldView<'a> {
-        let binder = self.apply_corrections(filter, path);
         let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
         while let Some(expression) = pending.pop() {
             match expression {
                 Expression::And(operands) | Expression::Or(operands) => {
                     pending.extend(operands.iter().map(Arc::as_ref))
                 }
-                Expression::Elements { path: parent, inner, .. }
+                Expression::Elements { path: parent, inner }
                     if strip_parent_path(path, parent).is_some() =>
                 {
-                    for (array_path, field, codes) in binder.bind_arrays(expression) {
+                    for (array_path, field, codes) in self.bind_arrays(expression) {
                         arrays.entry(array_path).or_insert((field, Vec::new())).1.push(codes);
                     }
                     let objects = objects.get_or_insert_with(Bitmap::new);
-                    if let Some(node) = binder.bind_object(expression, parent, inner) {
+                    if let Some(node) = self.bind_object(expression, parent, inner) {
                         let universe = Bitmap::from_range(0..self.scope.get_document_count());
                         objects.or_inplace(&node.select_documents(&universe));
                     }
@@ -233,14 +218,14 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             }
         }
         let field = self.scope.open_field(ColumnKind::Values, path);
-        self.scope.normalize_timestamps(match objects {
+        match objects {
             Some(objects) => field.restrict_elements(ElementRestriction::new(
                 path,
                 arrays.into_values(),
                 objects,
             )),
             None => field,
-        })
+        }
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
-use std::mem::take;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -15,53 +14,46 @@ use crate::FilterFeatures;
 use crate::columns::layout::*;
 use crate::columns::{
     CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, has_only_digit_groups,
-    is_quantity, normalize_facet_text, normalize_last_month_timestamp, normalize_timestamp,
+    is_quantity, normalize_facet_text, normalize_timestamp,
 };
 
 /// The codes of a longer `IN` list are cached.
 const MAX_UNCACHED_LITERAL_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Hash)]
-pub(super) struct Literal {
+pub(crate) struct Literal {
     /// Normalized, with a timestamp in UTC.
     pub text: String,
     number: Option<Number>,
-    pub is_timestamp: bool,
+    /// For a timestamp, its normalized text before the conversion to UTC.
+    pub written_timestamp: Option<String>,
     is_quoted: bool,
-    /// Whether it is a timestamp for the module `last_month`. False in tasks of cluster version 2.
-    pub is_in_last_month: bool,
-    /// Whether it equals no JSON number, like `"12E3"`. False in tasks of cluster version 2.
-    is_identifier: bool,
+    /// Whether it equals no JSON number, like `"12E3"`.
+    pub is_identifier: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
-pub(super) enum Condition {
+pub(crate) enum Condition {
     In(Vec<Literal>),
     Range(Bound<Literal>, Bound<Literal>),
-    StartsWith(String, AccentRule),
+    StartsWith(String),
     Contains(Substrings),
     Exists,
     IsNull,
     IsEmpty,
-}
-
-/// Whether a match may end between a letter and its accent, which normalized texts hold apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum AccentRule {
-    Exact,
-    /// The rule of tasks in cluster version 2: `Ku` is a prefix of `Kühler`, and `ΛΑΣ` none of `ΛΑΣΤΙΧΟ`.
-    IgnoreLast,
+    /// A validated condition whose codes the function resolves, under the rules of a logged task.
+    Custom(Box<Self>, fn(&Self, &Column) -> CodeSet),
 }
 
 /// What NFKD splits off a letter: diacritical marks, final Hangul consonants and kana voicing marks.
+/// No match ends before one: `Ku` is no prefix of `Kühler`.
 const ACCENTS: [Range<char>; 3] =
     ['\u{300}'..'\u{370}', '\u{11A8}'..'\u{1200}', '\u{3099}'..'\u{309B}'];
 
 /// Texts of which any may occur. None is empty.
 #[derive(Clone, Debug)]
-pub(super) struct Substrings {
+pub(crate) struct Substrings {
     pub patterns: Vec<String>,
-    pub accent_rule: AccentRule,
     automaton: OnceLock<Automaton>,
 }
 
@@ -80,7 +72,7 @@ impl std::fmt::Debug for Automaton {
 
 impl Hash for Substrings {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.patterns, self.accent_rule).hash(hasher);
+        self.patterns.hash(hasher);
     }
 }
 
@@ -97,8 +89,7 @@ impl Literal {
             number,
             is_identifier: number.is_some()
                 && (has_only_digit_groups(&text) || (is_quoted && has_unsigned_exponent)),
-            is_in_last_month: normalize_last_month_timestamp(&text).is_some(),
-            is_timestamp: timestamp.is_some(),
+            written_timestamp: timestamp.is_some().then(|| text.clone()),
             text: timestamp.unwrap_or(text),
             is_quoted,
         }
@@ -142,17 +133,15 @@ pub fn find_equal_number(text: &str) -> Option<Number> {
 
 impl Condition {
     pub fn from_prefix(text: &str) -> Self {
-        Self::StartsWith(normalize_facet_text(text), AccentRule::Exact)
+        Self::StartsWith(normalize_facet_text(text))
     }
 
     pub fn from_substring(text: &str) -> Self {
         match normalize_facet_text(text) {
-            pattern if pattern.is_empty() => Self::StartsWith(pattern, AccentRule::Exact),
-            pattern => Self::Contains(Substrings {
-                patterns: vec![pattern],
-                accent_rule: AccentRule::Exact,
-                automaton: OnceLock::new(),
-            }),
+            pattern if pattern.is_empty() => Self::StartsWith(pattern),
+            pattern => {
+                Self::Contains(Substrings { patterns: vec![pattern], automaton: OnceLock::new() })
+            }
         }
     }
 
@@ -164,29 +153,6 @@ impl Condition {
                 texts.patterns.extend(others.patterns)
             }
             _ => unreachable!("only lists of one kind are merged"),
-        }
-    }
-
-    /// Makes the condition match what it does in a task of cluster version 2. Returns whether that
-    /// can differ from what it matched.
-    pub fn apply_version_2_rules(&mut self) -> bool {
-        let reset_literal =
-            |it: &mut Literal| take(&mut it.is_in_last_month) | take(&mut it.is_identifier);
-        match self {
-            Self::StartsWith(_, accent_rule) | Self::Contains(Substrings { accent_rule, .. }) => {
-                *accent_rule = AccentRule::IgnoreLast;
-                true
-            }
-            Self::In(literals) => {
-                literals.iter_mut().fold(false, |any, it| reset_literal(it) | any)
-            }
-            Self::Range(lower, upper) => {
-                [lower, upper].into_iter().fold(false, |any, bound| match bound {
-                    Included(literal) | Excluded(literal) => reset_literal(literal) | any,
-                    Unbounded => any,
-                })
-            }
-            Self::Exists | Self::IsNull | Self::IsEmpty => false,
         }
     }
 
@@ -236,20 +202,20 @@ impl Condition {
                 return CodeSet::from_interval(column, codes);
             }
             Self::Range(lower, upper) => collect_range_codes(column, lower, upper, &mut ranges),
-            Self::StartsWith(prefix, accent_rule) => {
-                for prefix in list_spellings(prefix, *accent_rule) {
-                    let is_exact = *accent_rule == AccentRule::Exact && !prefix.is_empty();
-                    let accented_codes = ACCENTS.iter().filter(|_| is_exact).map(|accents| {
-                        let [start, end] =
-                            [accents.start, accents.end].map(|it| format!("{prefix}{it}"));
-                        column.find_strings(|text| {
-                            compare_to_range(
-                                text,
-                                Included(start.as_bytes()),
-                                Excluded(end.as_bytes()),
-                            )
-                        })
-                    });
+            Self::StartsWith(prefix) => {
+                for prefix in list_spellings(prefix) {
+                    let accented_codes =
+                        ACCENTS.iter().filter(|_| !prefix.is_empty()).map(|accents| {
+                            let [start, end] =
+                                [accents.start, accents.end].map(|it| format!("{prefix}{it}"));
+                            column.find_strings(|text| {
+                                compare_to_range(
+                                    text,
+                                    Included(start.as_bytes()),
+                                    Excluded(end.as_bytes()),
+                                )
+                            })
+                        });
                     let prefix = prefix.as_bytes();
                     let compare = |text: &[u8]| text[..text.len().min(prefix.len())].cmp(prefix);
                     let is_match =
@@ -268,21 +234,21 @@ impl Condition {
                 }
             }
             Self::Contains(substrings) => return substrings.resolve_codes(column),
+            Self::Custom(condition, resolve_codes) => return resolve_codes(condition, column),
         }
-        self.correct_last_month_codes(column, &mut ranges);
         CodeSet::new(column, ranges)
     }
 }
 
 /// Lowercasing makes `Σ` a final `ς` only at the end of a word. At either end of `pattern`, that
 /// depends on the text around a match, so this lists both forms there.
-fn list_spellings(pattern: &str, accent_rule: AccentRule) -> Vec<String> {
+fn list_spellings(pattern: &str) -> Vec<String> {
     let mut spellings = vec![pattern.to_owned()];
     let mut letters = pattern.char_indices().filter(|(_, it)| it.is_alphabetic());
     for (offset, letter) in letters.next().into_iter().chain(letters.next_back()) {
-        let other = match (letter, accent_rule) {
-            ('σ', AccentRule::Exact) => "ς",
-            ('ς', AccentRule::Exact) => "σ",
+        let other = match letter {
+            'σ' => "ς",
+            'ς' => "σ",
             _ => continue,
         };
         for mut spelling in spellings.clone() {
@@ -330,17 +296,14 @@ impl Automaton {
 impl Substrings {
     fn resolve_codes(&self, column: &Column) -> CodeSet {
         let automaton = self.automaton.get_or_init(|| {
-            let spellings =
-                self.patterns.iter().flat_map(|it| list_spellings(it, self.accent_rule));
+            let spellings = self.patterns.iter().flat_map(|it| list_spellings(it));
             Automaton::new(&Vec::from_iter(spellings))
         });
         let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
         let others = column.search_texts(|texts| automaton.find_end(texts));
         let others = others.filter(|code| !timestamps.contains(code)).filter(|&code| {
             let text = column.get_normalized(code);
-            self.accent_rule == AccentRule::IgnoreLast
-                || text.is_ascii()
-                || automaton.has_exact_match(text)
+            text.is_ascii() || automaton.has_exact_match(text)
         });
         let is_match =
             |&code: &u32| automaton.find_end(column.get_written_text(code).as_bytes()).is_some();
@@ -378,7 +341,9 @@ fn collect_range_codes(
     let compare_text = |text: &[u8]| compare_to_range(text, lower_text, upper_text);
     // A timestamp compares with another by instant, and with any other bound as it is written.
     let [lower_length, upper_length] = [lower, upper].map(|bound| match bound {
-        Included(literal) | Excluded(literal) if !literal.is_timestamp => literal.text.len(),
+        Included(literal) | Excluded(literal) if literal.written_timestamp.is_none() => {
+            literal.text.len()
+        }
         _ => 0,
     });
     let is_match = |code| {
@@ -435,18 +400,18 @@ fn collect_strings(
     ranges.extend(near_codes.filter(|&code| is_match(code)).map(to_range));
 }
 
-pub(super) fn remove_codes(ranges: &mut Vec<Range<u32>>, removed: Range<u32>) {
+fn remove_codes(ranges: &mut Vec<Range<u32>>, removed: Range<u32>) {
     let split =
         |it: Range<u32>| [it.start..it.end.min(removed.start), it.start.max(removed.end)..it.end];
     *ranges = ranges.drain(..).flat_map(split).filter(|it| !it.is_empty()).collect();
 }
 
-pub(super) fn to_range(code: u32) -> Range<u32> {
+fn to_range(code: u32) -> Range<u32> {
     code..code + 1
 }
 
 /// Returns `Less` below the range, `Equal` inside it and `Greater` above it.
-pub(super) fn compare_to_range<T: Ord>(value: T, lower: Bound<T>, upper: Bound<T>) -> Ordering {
+fn compare_to_range<T: Ord>(value: T, lower: Bound<T>, upper: Bound<T>) -> Ordering {
     match (lower, upper) {
         (Included(bound), _) if value < bound => Ordering::Less,
         (Excluded(bound), _) if value <= bound => Ordering::Less,

@@ -1,7 +1,5 @@
 //! The filter of a deletion. It is stricter than a search's, because a mistake cannot be undone.
 
-use std::sync::Arc;
-
 use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use serde_json::Value;
@@ -45,14 +43,15 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
 /// Fails if a task of cluster version 2 with the filter `json` would select documents of `index` that
 /// a search excludes. Other errors of the filter are left to the task.
 pub fn check_version_2_deletion(index: &IndexView, json: &Value) -> Result<(), ApiError> {
-    let Some(filter) = check_deletion_filter(index, json).ok().filter(Filter::differs_in_version_2)
-    else {
+    let Some(filter) = check_deletion_filter(index, json).ok() else {
         return Ok(());
     };
-    let mut task_filter = filter.clone();
-    task_filter.apply_version_2_rules();
-    let selections = task_filter.evaluate(index).into_iter().zip(filter.evaluate(index));
-    match selections.map(|(selected, matched)| selected.andnot_cardinality(&matched)).sum::<u64>() {
+    let count_excluded = |segment| {
+        let rules = crate::migration::TaskRules { engine_version: 2 };
+        let selected = rules.select_documents(&filter, &index.schema, segment);
+        selected.andnot_cardinality(&filter.bind_segment(segment).evaluate())
+    };
+    match index.segments().iter().map(count_excluded).sum::<u64>() {
         0 => Ok(()),
         document_count => {
             let message = format!(
@@ -66,34 +65,6 @@ pub fn check_version_2_deletion(index: &IndexView, json: &Value) -> Result<(), A
 }
 
 impl Filter {
-    /// Makes the filter match what it does in a task of cluster version 2.
-    pub(crate) fn apply_version_2_rules(&mut self) {
-        let mut pending = vec![Arc::make_mut(&mut self.0)];
-        while let Some(expression) = pending.pop() {
-            match expression {
-                Expression::Condition { condition, .. } => _ = condition.apply_version_2_rules(),
-                Expression::Not(inner) => pending.push(inner),
-                Expression::Elements { inner, has_version_2_rules, .. } => {
-                    *has_version_2_rules = true;
-                    pending.push(inner);
-                }
-                Expression::And(operands) | Expression::Or(operands) => {
-                    pending.extend(operands.iter_mut().map(Arc::make_mut))
-                }
-            }
-        }
-    }
-
-    /// Whether `apply_version_2_rules` changes a condition.
-    pub fn differs_in_version_2(&self) -> bool {
-        let mut differs = self.0.has_matching_elements(&|_, _| true);
-        let _ = self.0.visit_conditions(&mut |_, condition| {
-            differs |= condition.clone().apply_version_2_rules();
-            Ok(())
-        });
-        differs
-    }
-
     /// Refuses a deletion with `NOT IN []`, which spares no document. It is checked before a task
     /// is registered, so logged tasks keep their outcome.
     pub fn check_negated_lists(&self) -> Result<(), ApiError> {
@@ -131,9 +102,7 @@ fn check_negations(
     match expression {
         Expression::Condition { path, .. } => {
             let mut segments = index.segments().iter();
-            if !is_negated
-                || segments.any(|it| FieldView::open_stored(it, path).exists_in(it.live()))
-            {
+            if !is_negated || segments.any(|it| FieldView::new(it, path).exists_in(it.live())) {
                 return Ok(());
             }
             let message = format!(

@@ -199,10 +199,7 @@ impl<'a> SegmentFilter<'a> {
         if field.estimate_traversal(selection, match_count) > budget {
             return None;
         }
-        let get_bounds = |run| match field.has_stored_codes {
-            true => self.root.get_code_bounds(path, run),
-            false => 0..u32::MAX,
-        };
+        let get_bounds = |run| self.root.get_code_bounds(path, run);
         field.traverse_top(selection, budget * 2, get_bounds, |batch| {
             let length = self.root.retain_matches(batch);
             compact_ordinals(&mut batch[..length], |ordinal| self.segment.live().contains(ordinal))

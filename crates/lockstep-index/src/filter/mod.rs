@@ -7,7 +7,6 @@ mod budget;
 mod condition;
 mod deletion;
 mod evaluate;
-mod last_month;
 mod lexer;
 mod node;
 mod parser;
@@ -21,15 +20,15 @@ use serde_json::Value;
 
 use self::bind::Binder;
 pub use self::budget::WorkScale;
-use self::condition::Condition;
 pub use self::condition::find_equal_number;
+pub(crate) use self::condition::{Condition, Literal};
 pub use self::deletion::{
     check_deletion_filter, check_version_2_deletion, evaluate_deletion_filter,
     parse_deletion_filter,
 };
 pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
 pub use self::plan::select_matches;
-use crate::columns::FieldView;
+use crate::columns::{Columns, FieldView};
 use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
 
 /// Deepest nesting of parentheses, braces and `NOT`.
@@ -54,8 +53,6 @@ enum Expression {
     Elements {
         path: String,
         inner: Box<Expression>,
-        /// It reads the stored columns without their corrections.
-        has_version_2_rules: bool,
     },
     Not(Box<Expression>),
     And(Vec<Arc<Expression>>),
@@ -165,6 +162,23 @@ impl Filter {
     /// Whether [`Self::open_field`] could restrict a field.
     pub fn has_element_condition(&self) -> bool {
         self.0.has_element_condition()
+    }
+
+    /// Whether the filter has an element condition, negated or not.
+    pub(crate) fn reads_elements(&self) -> bool {
+        self.0.reads_elements()
+    }
+
+    /// Returns the filter with each condition replaced by the result of `map`.
+    pub(crate) fn map_conditions(&self, map: &impl Fn(&Condition) -> Condition) -> Self {
+        Self(self.0.map_conditions(map).into())
+    }
+
+    /// Returns the matching rows of `columns`, which belong to no segment.
+    pub(crate) fn select_rows(&self, columns: &Columns) -> Bitmap {
+        let table = columns.get_table();
+        let root = Binder::from_table(table).bind_expression(&self.0);
+        root.select_documents(&Bitmap::from_range(0..table.get_document_count()))
     }
 
     /// Opens the field at `path` for facets and sorting. If `filter` has element conditions on an
@@ -306,7 +320,7 @@ impl Expression {
             Self::And(operands) => count_matches(operands) == operands.len(),
             Self::Or(operands) => count_matches(operands) > 0,
             Self::Not(operand) => !operand.collect_negative_element_paths(paths),
-            Self::Elements { path, inner, .. } => {
+            Self::Elements { path, inner } => {
                 if inner.collect_negative_element_paths(paths) {
                     paths.push(path);
                 }
@@ -315,18 +329,31 @@ impl Expression {
         }
     }
 
-    /// Whether `predicate` holds for the path and the inner expression of an element condition at
-    /// any depth.
-    fn has_matching_elements(&self, predicate: &impl Fn(&str, &Self) -> bool) -> bool {
+    fn reads_elements(&self) -> bool {
         match self {
+            Self::Elements { .. } => true,
             Self::Condition { .. } => false,
-            Self::Elements { path, inner, .. } => {
-                predicate(path, inner) || inner.has_matching_elements(predicate)
-            }
-            Self::Not(operand) => operand.has_matching_elements(predicate),
+            Self::Not(operand) => operand.reads_elements(),
             Self::And(operands) | Self::Or(operands) => {
-                operands.iter().any(|operand| operand.has_matching_elements(predicate))
+                operands.iter().any(|operand| operand.reads_elements())
             }
+        }
+    }
+
+    fn map_conditions(&self, map: &impl Fn(&Condition) -> Condition) -> Self {
+        let map_operands = |operands: &[Arc<Self>]| {
+            operands.iter().map(|operand| operand.map_conditions(map).into()).collect()
+        };
+        match self {
+            Self::Condition { path, condition } => {
+                Self::Condition { path: path.clone(), condition: map(condition) }
+            }
+            Self::Elements { path, inner } => {
+                Self::Elements { path: path.clone(), inner: inner.map_conditions(map).into() }
+            }
+            Self::Not(operand) => Self::Not(operand.map_conditions(map).into()),
+            Self::And(operands) => Self::And(map_operands(operands)),
+            Self::Or(operands) => Self::Or(map_operands(operands)),
         }
     }
 

@@ -178,7 +178,7 @@ impl<'a> Parser<'a> {
         let inner = Box::new(self.parse_disjunction(depth + 1)?);
         self.prefix = outer_prefix;
         self.expect_syntax("}")?;
-        Ok(Expression::Elements { path, inner, has_version_2_rules: false })
+        Ok(Expression::Elements { path, inner })
     }
 
     fn parse_marker_test(&mut self) -> Result<Option<Condition>, ApiError> {

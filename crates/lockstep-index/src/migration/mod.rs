@@ -1,11 +1,14 @@
-//! Everything that concerns format version 1.
+//! Everything that concerns earlier versions. `rules` has the differences of their tasks, and
+//! `deletion` the filters of cluster versions 2 and 3. The other modules serve format version 1.
 //!
 //! A version 1 checkpoint is rebuilt from its documents and settings, once. Replicas hold different
 //! checkpoints, so each then replays the batches that the log marks with engine version 1 under that
 //! version's rules. Every document keeps its sequence, and so all replicas reach the same state.
 
 mod csv;
+mod deletion;
 mod filter;
+mod rules;
 mod segments;
 mod stored;
 mod tasks;
@@ -18,6 +21,7 @@ use itertools::Itertools;
 use lockstep_types::{Checkpoint, Digest};
 use serde_json::{Value, json};
 
+pub(crate) use self::rules::{IndexLabel, TaskRules};
 use self::segments::{ListedDocuments, add_documents};
 use self::stored::StoredIndex;
 pub(crate) use self::stored::{decode_checkpoint, needs_migration};
@@ -27,7 +31,7 @@ use crate::segment::DocumentSource;
 use crate::storage::{FileStore, create_corruption_error};
 use crate::{IndexView, MergePolicy, Settings, Version, iterate_fields};
 
-pub(crate) const ENGINE_VERSION: u32 = 1;
+const ENGINE_VERSION: u32 = 1;
 
 /// The settings of version 1, in the order in which its digest covers them.
 const SETTING_NAMES: &str = "displayedAttributes searchableAttributes filterableAttributes \

@@ -61,19 +61,6 @@ pub(crate) fn read_row_id_with_rules<'a>(
     Ok(id)
 }
 
-/// Whether `rules` give the documents and errors that the newest rules give, with which a task is
-/// prepared.
-pub(crate) fn is_read_as_prepared(
-    format: DocumentFormat,
-    bytes: &SharedBytes,
-    rules: CsvRules,
-) -> bool {
-    !format.is_csv()
-        || rules == CsvRules::NEWEST
-        || (rules == CsvRules::Version3
-            && DocumentPayload::split_with_rules(format, bytes.clone(), rules).is_ok())
-}
-
 fn create_malformed_error(format: DocumentFormat, cause: &str) -> ApiError {
     let format_name = match format {
         DocumentFormat::Json => "json",

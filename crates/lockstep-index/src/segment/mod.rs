@@ -31,13 +31,15 @@ pub(crate) use keys::hash_document_id;
 pub(crate) use live_set::LiveSet;
 pub(crate) use patch_list::{Patch, PatchBuffer, PatchList, SortedPatches};
 pub(crate) use patches::{Generation, PatchStack};
-pub(crate) use sections::{OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap};
+pub(crate) use sections::{
+    DerivedSections, OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap,
+};
 use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 
 use self::documents::DocumentStore;
 use self::sections::extend_overlay;
-use crate::columns::{ColumnOverlay, Columns, CompactedLayers, SectionCorrections};
+use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
 use crate::parallel::run_both;
 use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
 use crate::schema::Schema;
@@ -84,8 +86,6 @@ pub struct SegmentView {
     /// Derived from `patches`.
     overlay: Arc<ColumnOverlay>,
     scalar_overlay: Arc<ScalarOverlay>,
-    /// Derived from `documents` on demand.
-    corrections: Option<Arc<SectionCorrections>>,
 }
 
 impl SegmentView {
@@ -93,7 +93,6 @@ impl SegmentView {
     pub const PREFETCH_BATCH_LENGTH: usize = 32;
 
     pub(crate) fn new(
-        schema: &Schema,
         documents: Arc<OpenSection<DocumentStore>>,
         text: Arc<OpenSection<TextReader>>,
         columns: Arc<OpenSection<Columns>>,
@@ -110,7 +109,6 @@ impl SegmentView {
             overlay: Arc::default(),
             scalars,
             scalar_overlay: Arc::default(),
-            corrections: SectionCorrections::new(schema),
         }
     }
 
@@ -253,7 +251,6 @@ impl SegmentView {
 
     pub(crate) fn rebuild_overlay(&mut self, files: &FileStore, schema: &Schema) {
         (self.overlay, self.scalar_overlay) = Default::default();
-        self.corrections = SectionCorrections::new(schema);
         let patches = std::mem::take(&mut self.patches);
         self.advance_patches(patches, files, schema);
     }

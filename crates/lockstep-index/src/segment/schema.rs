@@ -5,63 +5,53 @@ use std::io;
 use std::sync::Arc;
 
 use crate::analysis::{SynonymMap, Tokenizer, TokenizerOptions, find_fallback_title};
+use crate::migration::IndexLabel;
 use crate::scalars::ScalarRules;
 use crate::storage::Section;
 use crate::{RankingRule, SETTING_NAMES, Settings, is_path_within, iterate_parent_paths};
 
 pub(crate) struct Schema {
     pub settings: Settings,
-    pub analyzer_version: u32,
+    pub label: IndexLabel,
     pub tokenizer: Tokenizer,
     pub synonyms: SynonymMap,
     /// The settings as JSON.
     pub section: Arc<Section>,
-    /// The hash of the canonical encoding of the settings, and of the analyzer version.
+    /// The hash of the canonical encoding of the settings, and of `label`.
     pub hash: blake3::Hash,
     has_scalar_terms: bool,
-    /// With analyzer 2, the settings that decide which columns exist, for `SectionCorrections`.
-    pub version_2_column_settings: Option<Arc<Settings>>,
 }
 
 impl Schema {
-    pub fn new(settings: Settings, analyzer_version: u32) -> Arc<Self> {
+    pub fn new(settings: Settings, label: IndexLabel) -> Arc<Self> {
         let json = serde_json::to_vec(&settings).expect("settings have only string keys");
-        Self::derive(settings, analyzer_version, Section::from_heap(json))
+        Self::derive(settings, label, Section::from_heap(json))
     }
 
-    /// Returns a schema with other settings and the same analyzer.
+    /// Returns a schema with other settings and the same label.
     pub fn with_settings(&self, settings: Settings) -> Arc<Self> {
-        Self::new(settings, self.analyzer_version)
+        Self::new(settings, self.label)
     }
 
     /// Skips the settings of later releases. They keep their defaults until the cluster version
     /// rises, after which this release no longer starts.
-    pub fn open(section: Arc<Section>, analyzer_version: u32) -> io::Result<Arc<Self>> {
+    pub fn open(section: Arc<Section>, label: IndexLabel) -> io::Result<Arc<Self>> {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&section.bytes)?;
         fields.retain(|name, _| SETTING_NAMES.contains(&name.as_str()));
-        Ok(Self::derive(serde_json::from_value(fields.into())?, analyzer_version, section))
+        Ok(Self::derive(serde_json::from_value(fields.into())?, label, section))
     }
 
-    fn derive(settings: Settings, analyzer_version: u32, section: Arc<Section>) -> Arc<Self> {
+    fn derive(settings: Settings, label: IndexLabel, section: Arc<Section>) -> Arc<Self> {
         let tokenizer = Tokenizer::new(&TokenizerOptions::from(&settings));
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
-            version_2_column_settings: (analyzer_version == 2).then(|| {
-                Arc::new(Settings {
-                    filterable_attributes: settings.filterable_attributes.clone(),
-                    sortable_attributes: settings.sortable_attributes.clone(),
-                    distinct_attribute: settings.distinct_attribute.clone(),
-                    ranking_rules: settings.ranking_rules.clone(),
-                    ..Settings::default()
-                })
-            }),
             hash: blake3::Hasher::new()
-                .update(&analyzer_version.to_le_bytes())
+                .update(&label.0.to_le_bytes())
                 .update(&settings.encode_canonically())
                 .finalize(),
             settings,
-            analyzer_version,
+            label,
             tokenizer,
             synonyms,
             section,
@@ -92,23 +82,18 @@ impl Schema {
 
     /// Whether both schemas build the same text sections.
     pub fn has_same_text(&self, other: &Self) -> bool {
-        self.has_same_text_in_version_2(other)
-            && list_ranked_attributes(&self.settings) == list_ranked_attributes(&other.settings)
-    }
-
-    /// Whether a task of cluster version 2 keeps the text sections when it changes the schema.
-    pub fn has_same_text_in_version_2(&self, other: &Self) -> bool {
         let [left, right] = [&self.settings, &other.settings].map(|settings| {
             let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
             (
                 attributes.map(BTreeSet::from_iter),
+                list_ranked_attributes(settings),
                 find_fallback_title(settings),
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 TokenizerOptions::from(settings),
             )
         });
-        left == right && self.analyzer_version == other.analyzer_version
+        left == right
     }
 
     /// Whether both schemas build the same column sections.

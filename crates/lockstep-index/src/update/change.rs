@@ -13,7 +13,6 @@ use lockstep_types::{
 };
 use serde_json::Value;
 
-use super::decision::has_dotted_key;
 use super::editor::{Shadowing, create_case_error};
 use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
@@ -22,6 +21,7 @@ use super::keyed_payload::{IdList, KeyedPayload};
 use super::late_selection::correct_floors;
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::{Filter, check_deletion_filter, parse_deletion_filter};
+use crate::migration::TaskRules;
 use crate::payload::{CsvRules, DocumentPayload, RecordConverter, parse_json_payload};
 use crate::storage::FileStore;
 use crate::versioning::{
@@ -55,7 +55,7 @@ pub(crate) struct DocumentChange {
     pub(super) rows: Rows,
     /// The filter of the selection, as JSON.
     filter: Option<Value>,
-    has_version_2_filter: bool,
+    pub(super) rules: TaskRules,
     /// The version of every write and deletion, if they do not have their own.
     version: Option<ParsedVersion>,
     /// The setting under which the payload was parsed.
@@ -69,23 +69,15 @@ impl DocumentChange {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
         index: &IndexView,
+        rules: TaskRules,
     ) -> Result<Self, ApiError> {
-        Self::parse_with_rules(operation, payload, index, lockstep_types::versions::ENGINE_VERSION)
-    }
-
-    pub(super) fn parse_with_rules(
-        operation: &IndexOperation,
-        payload: &VerifiedPayload,
-        index: &IndexView,
-        engine_version: u32,
-    ) -> Result<Self, ApiError> {
-        let csv_rules = CsvRules::select_for_version(engine_version);
+        let csv_rules = CsvRules::select_for_version(rules.engine_version);
         let (bytes, version_attribute) =
             ((*payload.bytes).as_ref(), index.settings().version_attribute.clone());
         let mut change = Self {
             rows: Rows::None,
             filter: None,
-            has_version_2_filter: engine_version <= 2,
+            rules,
             version: None,
             version_attribute,
             time_token: Some(1),
@@ -141,17 +133,15 @@ impl DocumentChange {
 
     /// Whether an update that creates a document applies its dotted keys to its own objects.
     pub(super) fn merges_new_documents(&self) -> bool {
-        !self.has_version_2_filter
+        !self.rules.has_version_2_dotted_keys()
     }
 
     pub(super) fn get_shadowing(&self) -> Shadowing {
-        if self.has_version_2_filter { Shadowing::Version2 } else { Shadowing::ObjectsAndArrays }
-    }
-
-    pub(super) fn differs_in_version_2(&self, index: Option<&IndexView>) -> bool {
-        self.get_upload().is_some_and(|upload| upload.may_update_dotted_keys(index))
-            || (self.filter.as_ref().and_then(|json| parse_deletion_filter(json).ok()))
-                .is_some_and(|filter| filter.differs_in_version_2())
+        if self.rules.has_version_2_dotted_keys() {
+            Shadowing::Version2
+        } else {
+            Shadowing::ObjectsAndArrays
+        }
     }
 
     /// Whether `parse` gives the same result for `index`.
@@ -293,13 +283,7 @@ impl DocumentChange {
                 index.metadata.versions.raise_min_version(newest);
             }
         }
-        let mut filter =
-            self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()?;
-        filter
-            .iter_mut()
-            .filter(|_| self.has_version_2_filter)
-            .for_each(Filter::apply_version_2_rules);
-        Ok(filter)
+        self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()
     }
 
     /// Fails on a version from the future, which would block every later write to its document.
@@ -389,19 +373,6 @@ impl DocumentChange {
 }
 
 impl Upload {
-    fn may_update_dotted_keys(&self, index: Option<&IndexView>) -> bool {
-        let has_stored_keys = index.is_some_and(has_dotted_fields);
-        let check_document = |is_found: &mut bool, _, document: &str| {
-            *is_found |= has_dotted_key(document)
-                || has_stored_keys
-                    && iterate_fields(document).any(|it| it.value.starts_with(['{', '[']));
-            Ok(())
-        };
-        self.method == WriteMethod::Update
-            && (self.payload.documents.visit_documents(check_document))
-                .is_ok_and(|chunks| chunks.contains(&true))
-    }
-
     fn check_documents(&self, index: &IndexView) -> Result<(), ApiError> {
         let KeyedPayload { documents, primary_key, repeated_positions, .. } = &self.payload;
         if documents.document_count() == 0 {

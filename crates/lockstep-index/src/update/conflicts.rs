@@ -11,7 +11,6 @@ use super::resolve::Resolver;
 use crate::filter::Filter;
 use crate::parallel::map_in_parallel;
 use crate::segment::ReadBuffers;
-use crate::storage::FileStore;
 use crate::{IndexView, SegmentView, extract_document_id};
 
 /// Changed documents that one thread reads at a time.
@@ -50,7 +49,7 @@ impl Conflicts {
         filter: Option<&Filter>,
         (base, base_selection): (&IndexView, &[Bitmap]),
     ) -> io::Result<Self> {
-        let Resolver { files, index, change, .. } = resolver;
+        let Resolver { index, change, .. } = resolver;
         let (mut old_changed, mut new_changed) = (list_live(base), list_live(index));
         let mut selection = vec![Bitmap::new(); index.segments.len()];
         for (new_index, current) in index.segments.iter().enumerate() {
@@ -86,7 +85,7 @@ impl Conflicts {
         }
         let new_selected = match filter {
             Some(filter) => {
-                let mut selected = evaluate_filter(files, index, filter, &new_changed)?;
+                let mut selected = evaluate_filter(resolver, filter, &new_changed)?;
                 correct_selection(resolver, filter, &new_changed, &mut selected)?;
                 selected
             }
@@ -139,8 +138,7 @@ fn find_rows(
 
 /// Returns the documents at `ordinals` that match `filter`, in time proportional to their number.
 fn evaluate_filter(
-    files: &FileStore,
-    index: &IndexView,
+    Resolver { files, index, change, .. }: Resolver,
     filter: &Filter,
     ordinals: &[Bitmap],
 ) -> io::Result<Vec<Bitmap>> {
@@ -153,7 +151,7 @@ fn evaluate_filter(
             index,
             &Vec::from_iter(ordinals.iter().map(read_document)),
         )?;
-        let matches = filter.bind_segment(&segment).evaluate();
+        let matches = segment.select_documents(filter, change.rules);
         Ok((
             segment_index,
             Bitmap::from_iter(matches.iter().map(|position| ordinals[position as usize])),

@@ -3,13 +3,31 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::sync::Arc;
 
+use croaring::Bitmap;
+
+use crate::filter::Filter;
+use crate::migration::TaskRules;
+use crate::schema::Schema;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{
     FilterFeatures, FilterableFeatures, FilterableRule, IndexView, RawField, SegmentView, Settings,
     get_top_level_name, push_field,
 };
+
+pub(super) struct FilterSegment {
+    segment: SegmentView,
+    schema: Arc<Schema>,
+}
+
+impl FilterSegment {
+    /// Returns the positions of the documents that `filter` matches under `rules`.
+    pub fn select_documents(&self, filter: &Filter, rules: TaskRules) -> Bitmap {
+        rules.select_documents(filter, &self.schema, &self.segment)
+    }
+}
 
 struct ListSource<'a>(&'a [String]);
 
@@ -33,7 +51,7 @@ pub(super) fn build_filter_segment(
     files: &FileStore,
     index: &IndexView,
     documents: &[String],
-) -> io::Result<SegmentView> {
+) -> io::Result<FilterSegment> {
     let primary_key = index.primary_key().unwrap_or_default();
     let rules = index.settings().filterable_attributes.clone();
     build_segment(files, index, (primary_key, rules), documents)
@@ -46,7 +64,7 @@ pub(super) fn build_state_segment(
     index: &IndexView,
     paths: &[String],
     states: &[String],
-) -> io::Result<SegmentView> {
+) -> io::Result<FilterSegment> {
     // A segment needs ids, and no filter may read them.
     let names = HashSet::<_>::from_iter(paths.iter().map(|path| get_top_level_name(path)));
     let key = (0u32..).map(|number| number.to_string()).find(|key| !names.contains(&**key));
@@ -68,12 +86,13 @@ fn build_segment(
     index: &IndexView,
     (primary_key, filterable_attributes): (&str, Vec<FilterableRule>),
     documents: &[String],
-) -> io::Result<SegmentView> {
+) -> io::Result<FilterSegment> {
     let schema = index.schema.with_settings(Settings {
         searchable_attributes: Vec::new(),
         filterable_attributes,
         ..Settings::default()
     });
-    SegmentBuilder { schema: &schema, primary_key, ..SegmentBuilder::new(files, index) }
-        .build_segment(&ListSource(documents))
+    let builder =
+        SegmentBuilder { schema: &schema, primary_key, ..SegmentBuilder::new(files, index) };
+    Ok(FilterSegment { segment: builder.build_segment(&ListSource(documents))?, schema })
 }

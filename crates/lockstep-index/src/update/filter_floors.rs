@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use super::detached_filter::build_state_segment;
 use super::past_state::PastState;
 use crate::filter::{Filter, parse_deletion_filter};
+use crate::migration::TaskRules;
 use crate::storage::FileStore;
 use crate::versioning::{ArrivalRange, FeedFloor, WriteVersion};
 use crate::{IndexView, get_top_level_name};
@@ -199,7 +200,7 @@ impl FilterFloors {
     pub fn evaluate_states(
         &self,
         files: &FileStore,
-        index: &IndexView,
+        (index, rules): (&IndexView, TaskRules),
         states: Vec<PendingState>,
     ) -> io::Result<()> {
         for (group_index, states) in states.into_iter().unique().into_group_map() {
@@ -209,7 +210,7 @@ impl FilterFloors {
             let patterns =
                 Vec::from_iter(parents.map(|it| format!("{it}.*")).chain(group.paths.clone()));
             let segment = build_state_segment(files, index, &patterns, &states)?;
-            let evaluate_filter = |filter: &Filter| filter.bind_segment(&segment).evaluate();
+            let evaluate_filter = |filter: &Filter| segment.select_documents(filter, rules);
             for (floor_index, filter) in group.filters.iter().enumerate() {
                 let positions = filter.as_ref().map(evaluate_filter).unwrap_or_else(|| {
                     let _guard = self.parse_lock.lock();

@@ -55,7 +55,7 @@ pub(super) fn correct_selection(
         }
         if !states.is_empty() {
             let segment = build_state_segment(files, index, &paths, &states)?;
-            let matches = filter.bind_segment(&segment).evaluate();
+            let matches = segment.select_documents(filter, change.rules);
             selected.extend(matches.iter().map(|position| state_ordinals[position as usize]));
         }
         selected |= resolver.repeat_until_evaluated(|pending_states| {

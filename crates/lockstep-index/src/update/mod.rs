@@ -37,7 +37,7 @@ pub(crate) use self::error::{TaskError, split_error};
 pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
-use crate::payload::{CsvRules, is_read_as_prepared};
+use crate::migration::TaskRules;
 use crate::storage::FileStore;
 use crate::{IndexView, SettingsPatch, Version};
 
@@ -148,9 +148,8 @@ impl<'a> TaskApplier<'a> {
                         (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None)
                     }
                 };
-                let engine_version = self.version.engine_version;
                 self.change_index(index_uid, *allow_index_creation, |index| {
-                    if reindex::update_settings(files, index, &patch, prepared, engine_version)? {
+                    if reindex::update_settings(files, index, &patch, prepared)? {
                         index.metadata.epoch = task.uid;
                     }
                     Ok(())
@@ -168,22 +167,8 @@ impl<'a> TaskApplier<'a> {
     ) -> Result<DocumentCounts, TaskError> {
         let Self { files, task, preparation, .. } = *self;
         let payload = self.get_payload()?;
-        let engine_version = self.version.engine_version;
-        let csv_rules = CsvRules::select_for_version(engine_version);
-        let index = self.version.indexes.get(uid).map(Arc::as_ref);
-        // A task is prepared under the newest rules.
-        let preparation = preparation.filter(|_| match operation {
-            IndexOperation::WriteDocuments { format, .. } => {
-                is_read_as_prepared(*format, &payload.bytes, csv_rules)
-            }
-            _ => true,
-        });
-        let preparation = preparation.filter(|preparation| match preparation {
-            _ if csv_rules != CsvRules::Version2 => true,
-            Preparation::Change(prepared) => !prepared.change.differs_in_version_2(index),
-            Preparation::Parsed(change) => !change.differs_in_version_2(index),
-            _ => true,
-        });
+        let rules = TaskRules { engine_version: self.version.engine_version };
+        let preparation = preparation.filter(|preparation| preparation.has_rules(rules));
         self.change_index(uid, allow_creation, |index| {
             let prepared_result = match preparation {
                 Some(Preparation::Change(change)) => {
@@ -198,8 +183,7 @@ impl<'a> TaskApplier<'a> {
                 _ => None,
             };
             prepared_result.unwrap_or_else(|| {
-                let change =
-                    DocumentChange::parse_with_rules(operation, payload, index, engine_version)?;
+                let change = DocumentChange::parse(operation, payload, index, rules)?;
                 write::apply_change(files, index, &change, task.enqueued_at)
             })
         })

@@ -14,6 +14,7 @@ use super::error::split_error;
 use super::keyed_payload::IdList;
 use super::rebase::PreparedChange;
 use super::reindex::PreparedSettings;
+use crate::migration::TaskRules;
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::storage::FileStore;
@@ -53,6 +54,7 @@ pub(crate) enum Preparation {
     Parsed(Arc<DocumentChange>),
     /// The payload is invalid under this primary key and `versionAttribute`.
     InvalidPayload {
+        rules: TaskRules,
         primary_key: Option<String>,
         version_attribute: Option<String>,
         error: ApiError,
@@ -61,6 +63,16 @@ pub(crate) enum Preparation {
 }
 
 impl Preparation {
+    /// Whether this is the result of a task under `task_rules`.
+    pub fn has_rules(&self, task_rules: TaskRules) -> bool {
+        match self {
+            Self::Change(prepared) => prepared.change.rules == task_rules,
+            Self::Parsed(change) => change.rules == task_rules,
+            Self::InvalidPayload { rules, .. } => *rules == task_rules,
+            Self::Settings(_) => true,
+        }
+    }
+
     /// Whether applying the task to `index` can use this preparation.
     pub fn is_valid_for(&self, index: &IndexView) -> bool {
         match self {
@@ -110,9 +122,7 @@ impl Preparation {
 /// The index that `operation` changes, or an empty one if it does not exist.
 pub(crate) fn get_target_index(version: &Version, operation: &IndexOperation) -> Arc<IndexView> {
     let index = operation.index_uid().and_then(|uid| version.indexes.get(uid));
-    // The first batch of a cluster has the newest version.
-    let engine_version =
-        version.position.map_or(lockstep_types::ENGINE_VERSION, |_| version.engine_version);
+    let engine_version = version.predict_task_rules().engine_version;
     index.map_or_else(|| Arc::new(IndexView::create_empty(0, 0, engine_version)), Arc::clone)
 }
 
@@ -132,7 +142,8 @@ pub(crate) fn prepare_task(
     if !operation.changes_documents() {
         return Ok(None);
     }
-    Ok(match DocumentChange::parse(operation, payload, &index) {
+    let rules = version.predict_task_rules();
+    Ok(match DocumentChange::parse(operation, payload, &index, rules) {
         Ok(change) => {
             let input_bytes = estimate_input_bytes(version, operation, payload);
             let change = Arc::new(change);
@@ -142,6 +153,7 @@ pub(crate) fn prepare_task(
             }))
         }
         Err(error) => Some(Preparation::InvalidPayload {
+            rules,
             primary_key: index.metadata.primary_key.clone(),
             version_attribute: index.settings().version_attribute.clone(),
             error,

@@ -11,7 +11,7 @@ use super::error::{TaskError, split_error};
 use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
-use crate::segment::{DocumentSource, LiveSet, MergeSource, ReadBuffers, SegmentBuilder};
+use crate::segment::{DerivedSections, LiveSet, MergeSource, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::versioning::{VersionKind, read_version};
 use crate::{IndexView, SegmentView, SettingsPatch, is_path_within, iterate_fields};
@@ -40,13 +40,7 @@ impl PreparedSettings {
     ) -> io::Result<Option<Self>> {
         let (mut result, base_hash) = (index.clone(), index.schema.hash);
         result.pending_merges.clear();
-        let outcome = split_error(update_settings(
-            files,
-            &mut result,
-            &patch,
-            None,
-            lockstep_types::ENGINE_VERSION,
-        ))?;
+        let outcome = split_error(update_settings(files, &mut result, &patch, None))?;
         Ok(outcome.ok().map(|_| Self { patch, base_hash, result }))
     }
 
@@ -114,14 +108,9 @@ pub(super) fn update_settings(
     index: &mut IndexView,
     patch: &SettingsPatch,
     prepared: Option<&PreparedSettings>,
-    engine_version: u32,
 ) -> Result<bool, TaskError> {
     let schema = derive_schema(index, patch, prepared)?;
-    let changes_text = !schema.has_same_text(&index.schema);
-    let rebuilds_text =
-        changes_text && (engine_version >= 3 || !schema.has_same_text_in_version_2(&index.schema));
-    // A task is prepared under the newest rules.
-    let prepared = prepared.filter(|_| rebuilds_text == changes_text);
+    let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
     if rebuilds_columns {
@@ -142,14 +131,11 @@ pub(super) fn update_settings(
     }
 
     let builder = SegmentBuilder::new(files, index);
+    let sections = DerivedSections { text: rebuilds_text, columns: rebuilds_columns };
     let find_prepared = |segment: &SegmentView| prepared?.find_segment(segment);
     let mut segments = map_in_parallel(index.segments.clone(), |mut segment| {
-        if rebuilds_columns && find_prepared(&segment).is_none() {
-            segment.columns =
-                builder.build_columns(&SegmentSource { segment: &segment, is_patched: false })?;
-            if !rebuilds_text {
-                segment.rebuild_overlay(files, &index.schema);
-            }
+        if !rebuilds_text && find_prepared(&segment).is_none() {
+            builder.rebuild_sections(&mut segment, sections)?;
         }
         io::Result::Ok(segment)
     })?;
@@ -159,10 +145,7 @@ pub(super) fn update_settings(
         if let Some(prepared) = find_prepared(segment) {
             rewritten_segments.extend(adopt_prepared_segment(builder, segment, prepared)?);
         } else if rebuilds_text {
-            segment.text = builder.build_text(&SegmentSource { segment, is_patched: true })?;
-            segment.scalars =
-                builder.build_section(&SegmentSource { segment, is_patched: true })?;
-            segment.rebuild_overlay(files, &index.schema);
+            builder.rebuild_sections(segment, sections)?;
         }
     }
     segments.extend(rewritten_segments);
@@ -229,30 +212,4 @@ pub(super) fn move_documents(
     let mut moved = builder.build_segment(&MergeSource::new(&[source]))?;
     moved.metadata.group = segment.metadata.group;
     Ok(Some(moved))
-}
-
-/// Every document of a segment. Deleted ones are included, so that the bytes built from them do
-/// not depend on when a replica reads them.
-struct SegmentSource<'a> {
-    segment: &'a SegmentView,
-    is_patched: bool,
-}
-
-impl DocumentSource for SegmentSource<'_> {
-    fn document_count(&self) -> u32 {
-        self.segment.document_count()
-    }
-
-    fn get_sequence(&self, ordinal: u32) -> u64 {
-        self.segment.get_sequence(ordinal)
-    }
-
-    fn read_document<'a>(&'a self, ordinal: u32, buffers: &'a mut ReadBuffers) -> &'a str {
-        if self.is_patched {
-            self.segment.load_document(ordinal, &mut buffers.stored);
-        } else {
-            self.segment.load_unpatched_document(ordinal, &mut buffers.stored);
-        }
-        &buffers.stored
-    }
 }

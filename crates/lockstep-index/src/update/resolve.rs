@@ -12,6 +12,7 @@ use super::filter_floors::{FilterFloors, PendingState};
 use super::past_state::PastState;
 use super::resolution::{NewDocument, Resolution, Target};
 use crate::filter::{Filter, parse_deletion_filter};
+use crate::migration::TaskRules;
 use crate::parallel::map_in_parallel;
 use crate::payload::RecordConverter;
 use crate::segment::{ReadBuffers, hash_document_id};
@@ -148,7 +149,11 @@ impl<'a> Resolver<'a> {
             if pending_states.is_empty() {
                 return Ok(result);
             }
-            self.rules.filter_floors.evaluate_states(self.files, self.index, pending_states)?;
+            self.rules.filter_floors.evaluate_states(
+                self.files,
+                (self.index, self.change.rules),
+                pending_states,
+            )?;
         }
     }
 
@@ -420,9 +425,9 @@ impl<'a> Resolver<'a> {
             let is_valid = |filter: &Filter| {
                 filter.validate(self.index.settings(), ErrorCode::InvalidDocumentFilter).is_ok()
             };
-            let Some(mut filter) = filter.filter(is_valid) else { continue };
-            filter.apply_version_2_rules();
-            for ordinal in filter.bind_segment(&segment).evaluate().iter() {
+            let Some(filter) = filter.filter(is_valid) else { continue };
+            for ordinal in segment.select_documents(&filter, TaskRules { engine_version: 2 }).iter()
+            {
                 let (row, result) = &mut insertions[ordinal as usize];
                 if result.newest_version < floor.version
                     && !self.has_unversioned_row(*row, converter)

@@ -63,7 +63,8 @@ pub(super) fn select_documents(
     let Resolver { index, change, .. } = resolver;
     Ok(match filter {
         Some(filter) => {
-            let mut selection = filter.evaluate(index);
+            let select = |segment| change.rules.select_documents(filter, &index.schema, segment);
+            let mut selection = Vec::from_iter(index.segments.iter().map(select));
             correct_selection(resolver, filter, &list_live(index), &mut selection)?;
             selection
         }

@@ -24,12 +24,7 @@ pub fn get_ids(hits: &Value) -> Vec<u64> {
 
 impl TestEngine {
     pub fn with_index(settings: Value, documents: Value) -> Self {
-        Self::with_engine_version(lockstep_types::ENGINE_VERSION, settings, documents)
-    }
-
-    pub fn with_engine_version(engine_version: u32, settings: Value, documents: Value) -> Self {
-        let mut engine = Self::open(None);
-        engine.engine_version = engine_version;
+        let engine = Self::open(None);
         engine.add_index(INDEX_UID, settings, documents);
         engine
     }

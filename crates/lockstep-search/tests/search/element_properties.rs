@@ -3,9 +3,9 @@
 
 use itertools::{Itertools, iproduct};
 use lockstep_bench::workload::Random;
-use lockstep_index::filter::{check_deletion_filter, parse_deletion_filter};
+use lockstep_index::filter::check_deletion_filter;
 use lockstep_index::strip_parent_path;
-use lockstep_types::{ENGINE_VERSION, IndexOperation, WriteMethod};
+use lockstep_types::{IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
 use crate::client::{INDEX_UID, get_ids};
@@ -202,8 +202,8 @@ fn element_conditions_match_the_model() {
         json!([{"attributePatterns": ["*.x", "*.y"]}]),
         json!([{"attributePatterns": ["a.*"]}]),
     ];
-    for (seed, engine_version, rule) in iproduct!(0..6, [2, ENGINE_VERSION], &rules) {
-        println!("seed {seed}, engine version {engine_version}, {rule}");
+    for (seed, rule) in iproduct!(0..6, &rules) {
+        println!("seed {seed}, {rule}");
         let random = &mut Random::from_key(&[seed]);
         let settings = json!({
             "filterableAttributes": rule,
@@ -211,8 +211,7 @@ fn element_conditions_match_the_model() {
             "searchableAttributes": ["name"],
         });
         let documents = generate_documents(random, 0..DOCUMENT_COUNT);
-        let mut engine = TestEngine::with_engine_version(engine_version, settings, documents);
-        engine.engine_version = ENGINE_VERSION;
+        let engine = TestEngine::with_index(settings, documents);
         for _ in 0..20 {
             let documents = fetch_documents(&engine);
             (0..15).for_each(|_| _ = check_random_search(&engine, &documents, random));
@@ -252,45 +251,19 @@ fn element_conditions_match_the_model() {
     }
 }
 
-/// The versions share overlay layers, and the segment is large enough for several threads.
-#[test]
-fn an_older_version_of_an_upgraded_index_is_exact_after_a_newer_one_was_read() {
-    let create_documents = |count: u64, offer: Value| {
-        Value::from_iter((0..count).map(|id| json!({"id": id, "offers": [offer]})))
-    };
-    let settings =
-        json!({"filterableAttributes": ["offers.ended"], "searchableAttributes": ["name"]});
-    let engine =
-        TestEngine::with_engine_version(2, settings, create_documents(50_000, json!({"shop": 1})));
-    let versions =
-        [(9000, json!({"shop": 2})), (1, json!({"ended": true}))].map(|(count, offer)| {
-            engine.write_documents(
-                INDEX_UID,
-                WriteMethod::Update,
-                create_documents(count, offer).to_string(),
-            );
-            engine.get_version()
-        });
-    let filter = parse_deletion_filter(&json!("offers.{ended != true}")).unwrap();
-    for (index, expected) in [(1, 49_999), (0, 50_000), (1, 49_999)] {
-        let matches = filter.evaluate(versions[index].get_index(INDEX_UID).unwrap());
-        assert_eq!(matches.iter().map(|it| it.cardinality()).sum::<u64>(), expected);
-    }
-}
-
-fn matches_document(engine_version: u32, mut document: Value, filter: &str) -> bool {
+fn matches_document(mut document: Value, filter: &str) -> bool {
     document["id"] = json!(1);
     let settings = json!({"filterableAttributes": ["a"]});
-    let engine = TestEngine::with_engine_version(engine_version, settings, json!([document]));
+    let engine = TestEngine::with_index(settings, json!([document]));
     get_ids(&engine.run_search(json!({"filter": filter})).unwrap()["hits"]) == [1]
 }
 
 #[test]
 fn dotted_keys_beside_null_match_as_beside_an_empty_array() {
-    for (engine_version, value) in iproduct!([2, ENGINE_VERSION], [json!([]), Value::Null]) {
+    for value in [json!([]), Value::Null] {
         let document = json!({"a": value, "a.count": 0});
-        assert!(matches_document(engine_version, document.clone(), "a.{count = 0}"));
-        assert!(!matches_document(engine_version, document, "a.{make != Ford}"), "{value}");
+        assert!(matches_document(document.clone(), "a.{count = 0}"));
+        assert!(!matches_document(document, "a.{make != Ford}"), "{value}");
     }
 }
 
@@ -300,8 +273,8 @@ fn dotted_keys_form_an_element_within_other_dotted_keys_beside_an_array() {
         let document = json!({"a": [{"x": 1}], path: [{"x": 1}], format!("{path}.count"): 1});
         let filter = format!("{path}.{{count = 1}}");
         let nested_filter = format!("a.{{{}}}", &filter[2..]);
-        assert!(matches_document(ENGINE_VERSION, document.clone(), &filter));
-        assert!(matches_document(ENGINE_VERSION, document, &nested_filter), "no element at {path}");
+        assert!(matches_document(document.clone(), &filter));
+        assert!(matches_document(document, &nested_filter), "no element at {path}");
     }
 }
 
@@ -313,15 +286,9 @@ fn dotted_keys_beside_arrays_form_an_element_at_each_of_40_levels() {
         Value::from_iter((1..=40).map(|depth| (format_path(depth), json!([{"x": depth}]))));
     document[format_path(40) + ".count"] = json!(1);
     let cases = [("count = 1", true), ("x = 40", true), ("count = 1 AND x = 40", false)];
-    for (engine_version, step, (condition, expected)) in
-        iproduct!([2, ENGINE_VERSION], [2, 20], cases)
-    {
+    for (step, (condition, expected)) in iproduct!([2, 20], cases) {
         let filter = (0..40 / step)
             .fold(condition.to_owned(), |inner, _| format!("{}.{{{inner}}}", format_path(step)));
-        assert_eq!(
-            matches_document(engine_version, document.clone(), &filter),
-            expected,
-            "{filter}"
-        );
+        assert_eq!(matches_document(document.clone(), &filter), expected, "{filter}");
     }
 }

@@ -10,7 +10,6 @@ use tempfile::TempDir;
 
 pub struct TestEngine {
     pub engine: Engine,
-    pub engine_version: u32,
     _temporary_directory: TempDir,
 }
 
@@ -25,7 +24,7 @@ impl TestEngine {
         let engine =
             Engine::open(directory.unwrap_or(temporary_directory.path()), options).unwrap();
         engine.load_committed_state().unwrap();
-        Self { engine, engine_version: ENGINE_VERSION, _temporary_directory: temporary_directory }
+        Self { engine, _temporary_directory: temporary_directory }
     }
 
     pub fn get_version(&self) -> Arc<Version> {
@@ -42,7 +41,7 @@ impl TestEngine {
         };
         let task =
             TaskInput { uid, enqueued_at: uid, operation: Some(operation), payload: Some(payload) };
-        let batch = BatchInput { uid, engine_version: self.engine_version, tasks: vec![task] };
+        let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
         assert_eq!(self.engine.apply_batch(&batch).unwrap().outcomes[0].error, None);
     }
 

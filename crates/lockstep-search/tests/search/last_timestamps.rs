@@ -2,7 +2,7 @@
 
 use itertools::{Itertools, iproduct};
 use lockstep_bench::workload::Random;
-use lockstep_types::{ENGINE_VERSION, WriteMethod};
+use lockstep_types::WriteMethod;
 use serde_json::{Value, json};
 
 use crate::client::INDEX_UID;
@@ -24,20 +24,21 @@ const TIMESTAMPS: [(&str, u8); 12] = [
     ("2026-06-01T00:00:00Z", 0),
 ];
 
-/// The odd ids get their values by an update, after an upgrade from `engine_version`.
-fn create_engine(engine_version: u32) -> TestEngine {
+/// The odd ids get their values by an update.
+fn create_engine() -> TestEngine {
     let settings = json!({"filterableAttributes": ["until"], "sortableAttributes": ["until"], "searchableAttributes": ["name"]});
     let create_document = |id: usize| json!({"id": id, "until": TIMESTAMPS[id].0});
     let documents = (0..TIMESTAMPS.len())
         .map(|id| if id % 2 == 0 { create_document(id) } else { json!({"id": id, "until": 0}) });
-    let mut engine = TestEngine::with_engine_version(engine_version, settings, documents.collect());
-    engine.engine_version = ENGINE_VERSION;
+    let engine = TestEngine::with_index(settings, documents.collect());
     let updates: Value = (1..TIMESTAMPS.len()).step_by(2).map(create_document).collect();
     engine.write_documents(INDEX_UID, WriteMethod::Update, updates.to_string());
     engine
 }
 
-fn assert_sorted_by_instant(engine: &TestEngine) {
+#[test]
+fn timestamps_of_the_year_9999_are_sorted_by_instant() {
+    let engine = create_engine();
     let mut expected = Vec::from_iter(0..TIMESTAMPS.len() as u64);
     expected.sort_by_key(|&id| TIMESTAMPS[id as usize].1);
     let ids = engine.search_ids(json!({"sort": ["until:asc"]}));
@@ -46,146 +47,64 @@ fn assert_sorted_by_instant(engine: &TestEngine) {
 
 #[test]
 fn timestamps_of_the_year_9999_are_filtered_by_instant() {
-    for engine in [2, ENGINE_VERSION].map(create_engine) {
-        for (bound, bound_rank) in TIMESTAMPS {
-            for (operator, orderings) in
-                [("=", 0..=0), ("<", -1..=-1), ("<=", -1..=0), (">", 1..=1), (">=", 0..=1)]
-            {
-                let is_match = |&id: &u64| {
-                    orderings.contains(&(TIMESTAMPS[id as usize].1.cmp(&bound_rank) as i8))
-                };
-                let expected = Vec::from_iter((0..TIMESTAMPS.len() as u64).filter(is_match));
-                let filter = format!("until {operator} '{bound}'");
-                assert_eq!(engine.search_ids(json!({"filter": filter})), expected, "{filter}");
-            }
-        }
-        let date = json!([{"id": 12, "until": "9999-12-31"}]);
-        engine.write_documents(INDEX_UID, WriteMethod::Replace, date.to_string());
-        for (filter, expected) in [
-            ("until IN [9999-12-31, '9999-12-31T22:00:00Z']", &[5, 12][..]),
-            ("until 9999-12-31 TO '9999-12-31T22:30:00Z'", &[5, 6, 7, 12]),
-            ("until STARTS WITH '9999-12-31T23:59'", &[0, 1, 2, 4]),
-            ("until < 9999-12-31", &[8, 9, 10, 11]),
-        ] {
+    let engine = create_engine();
+    for (bound, bound_rank) in TIMESTAMPS {
+        for (operator, orderings) in
+            [("=", 0..=0), ("<", -1..=-1), ("<=", -1..=0), (">", 1..=1), (">=", 0..=1)]
+        {
+            let is_match =
+                |&id: &u64| orderings.contains(&(TIMESTAMPS[id as usize].1.cmp(&bound_rank) as i8));
+            let expected = Vec::from_iter((0..TIMESTAMPS.len() as u64).filter(is_match));
+            let filter = format!("until {operator} '{bound}'");
             assert_eq!(engine.search_ids(json!({"filter": filter})), expected, "{filter}");
         }
     }
-}
-
-#[test]
-fn timestamps_of_the_year_9999_are_sorted_by_instant() {
-    assert_sorted_by_instant(&create_engine(ENGINE_VERSION));
-}
-
-#[test]
-fn timestamps_of_the_year_9999_are_sorted_in_an_upgraded_index() {
-    assert_sorted_by_instant(&create_engine(2));
-}
-
-#[test]
-fn an_upgraded_index_sorts_and_counts_timestamps_like_a_new_one() {
-    let paths = ["until", "offers", "price"];
-    let settings = json!({"filterableAttributes": paths, "sortableAttributes": paths, "searchableAttributes": ["name"]});
-    let engines = [2, ENGINE_VERSION].map(|version| {
-        let mut engine = TestEngine::with_engine_version(version, settings.clone(), json!([]));
-        engine.engine_version = ENGINE_VERSION;
-        engine
-    });
-    let random = &mut Random::from_key(&[1]);
-    for (round, stride) in [1, 900, 7, 2, 300].into_iter().enumerate() {
-        let create_document = |id: usize| {
-            let [until, first, second] = [(); 3].map(|()| match random.sample_below(15) as usize {
-                12 => Value::Null,
-                13 => json!(id % 3),
-                14 => json!(["7", "9999-12-31", "never"][id % 3]),
-                index => json!(TIMESTAMPS[index].0),
-            });
-            let offers = json!([{"shop": 1, "until": first}, {"shop": 2, "until": second}]);
-            json!({"id": id, "name": "bolt", "price": id % 50, "until": until, "offers": offers})
-        };
-        let documents: Value =
-            (0..6000 + round * 100).step_by(stride).map(create_document).collect();
-        for engine in &engines {
-            engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.to_string());
-            engine.delete_documents(INDEX_UID, format!("[{round}]"));
-        }
-        if round == 3 {
-            engines[0].engine.run_pending_merges(|| {}).unwrap();
-        }
-        let filters = [
-            "",
-            "price < 40",
-            "until > '9999-12-31T22:10:00Z'",
-            "until = '9999-12-31T22:00:00Z'",
-            "offers.{shop = 1 AND until > '9999-12-31T00:00:00Z'}",
-        ];
-        let parameters = [
-            ("sort", json!(["until:asc"])),
-            ("sort", json!(["until:desc", "price:asc"])),
-            ("sort", json!(["offers.until:asc"])),
-            ("facets", json!(["until", "offers.until", "price"])),
-            ("distinct", json!("until")),
-        ];
-        for (query, filter, (name, value), offset) in
-            iproduct!(["", "bolt"], filters, parameters, [0, 900])
-        {
-            let body = json!({"q": query, "filter": filter, name: value, "offset": offset, "attributesToRetrieve": ["id"]});
-            let [actual, expected] = engines.each_ref().map(|engine| {
-                let mut response = engine.run_search(body.clone()).unwrap();
-                response["processingTimeMs"].take();
-                response
-            });
-            assert_eq!(actual, expected, "{body} in round {round}");
-        }
+    let date = json!([{"id": 12, "until": "9999-12-31"}]);
+    engine.write_documents(INDEX_UID, WriteMethod::Replace, date.to_string());
+    for (filter, expected) in [
+        ("until IN [9999-12-31, '9999-12-31T22:00:00Z']", &[5, 12][..]),
+        ("until 9999-12-31 TO '9999-12-31T22:30:00Z'", &[5, 6, 7, 12]),
+        ("until STARTS WITH '9999-12-31T23:59'", &[0, 1, 2, 4]),
+        ("until < 9999-12-31", &[8, 9, 10, 11]),
+    ] {
+        assert_eq!(engine.search_ids(json!({"filter": filter})), expected, "{filter}");
     }
-}
-
-fn assert_each_spelling_is_read(engine_version: u32) {
-    let documents =
-        json!([{"id": 1, "until": ["2026-12-31T23:00:00Z", "2027-01-01T00:00:00+01:00"]}]);
-    let engine = TestEngine::with_engine_version(
-        engine_version,
-        json!({"filterableAttributes": ["until"]}),
-        documents,
-    );
-    let ids = engine.search_ids(json!({"filter": "until >= '2027-01-01'"}));
-    assert_eq!(ids, [1], "a spelling of the instant is lost");
 }
 
 #[test]
 fn a_date_filter_reads_each_spelling_of_one_instant() {
-    assert_each_spelling_is_read(ENGINE_VERSION);
+    let documents =
+        json!([{"id": 1, "until": ["2026-12-31T23:00:00Z", "2027-01-01T00:00:00+01:00"]}]);
+    let engine = TestEngine::with_index(json!({"filterableAttributes": ["until"]}), documents);
+    let ids = engine.search_ids(json!({"filter": "until >= '2027-01-01'"}));
+    assert_eq!(ids, [1], "a spelling of the instant is lost");
 }
 
-/// A known issue: see `journal/bug-second-spelling-of-instant.md`.
-#[test]
-#[should_panic(expected = "a spelling of the instant is lost")]
-fn a_date_filter_reads_each_spelling_of_one_instant_in_an_index_of_analyzer_2() {
-    assert_each_spelling_is_read(2);
-}
-
-/// Analyzer 2 keeps one spelling, so it is the reference for facets, sorting and distinct.
+/// The first index gets only the smallest spelling of an instant in each document, so it is
+/// the reference for facets, sorting and distinct.
 #[test]
 fn further_spellings_of_an_instant_change_only_filters() {
     let paths = ["until", "offers"];
     let settings = json!({"filterableAttributes": paths, "sortableAttributes": paths, "searchableAttributes": ["name"]});
-    let engines = [2, ENGINE_VERSION].map(|version| {
-        let mut engine = TestEngine::with_engine_version(version, settings.clone(), json!([]));
-        engine.engine_version = ENGINE_VERSION;
-        engine
-    });
+    let engines = [(); 2].map(|()| TestEngine::with_index(settings.clone(), json!([])));
     let timestamps = TIMESTAMPS.map(|(text, _)| text.replacen("9999", "2027", 1));
     let (random, mut rows) = (&mut Random::from_key(&[2]), vec![Vec::new(); 6000]);
     for (round, stride) in [1, 900, 7, 2, 300].into_iter().enumerate() {
         let update_document = |id: usize| {
-            let row =
-                Vec::from_iter((0..=id % 4).map(|_| &timestamps[random.sample_below(12) as usize]));
-            let offers = json!([{"shop": 1, "until": row}, {"shop": 2, "until": row[0]}]);
-            rows[id].clone_from(&row);
-            json!({"id": id, "name": "bolt", "until": row, "offers": offers})
+            let indexes = Vec::from_iter((0..=id % 4).map(|_| random.sample_below(12) as usize));
+            rows[id] = Vec::from_iter(indexes.iter().map(|&index| &timestamps[index]));
+            let find_smallest = |&index: &usize| {
+                let equals = indexes.iter().filter(|&&it| TIMESTAMPS[it].1 == TIMESTAMPS[index].1);
+                equals.map(|&it| &timestamps[it]).min().unwrap()
+            };
+            [&indexes.iter().map(find_smallest).collect_vec(), &rows[id]].map(|row| {
+                let offers = json!([{"shop": 1, "until": row}, {"shop": 2, "until": row[0]}]);
+                json!({"id": id, "name": "bolt", "until": row, "offers": offers})
+            })
         };
-        let documents: Value = (0..6000).step_by(stride).map(update_document).collect();
-        for engine in &engines {
+        let pairs = (0..6000).step_by(stride).map(update_document).collect_vec();
+        for (index, engine) in engines.iter().enumerate() {
+            let documents = Value::from_iter(pairs.iter().map(|pair| pair[index].clone()));
             let method = [WriteMethod::Replace, WriteMethod::Update][round % 2];
             engine.write_documents(INDEX_UID, method, documents.to_string());
             if round == 3 {
@@ -215,8 +134,7 @@ fn further_spellings_of_an_instant_change_only_filters() {
         for (query, filter, (name, value), distinct) in
             iproduct!(["", "bolt"], filters, parameters, [None, Some("until")])
         {
-            let body =
-                json!({"q": query, "filter": filter, name: value, "distinct": distinct, "page": 1});
+            let body = json!({"q": query, "filter": filter, name: value, "distinct": distinct, "page": 1, "attributesToRetrieve": ["id"]});
             let [expected, actual] = engines.each_ref().map(|engine| {
                 let mut response = engine.run_search(body.clone()).unwrap();
                 response["processingTimeMs"].take();

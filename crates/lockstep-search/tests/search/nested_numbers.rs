@@ -2,7 +2,7 @@
 
 use lockstep_bench::workload::Random;
 use lockstep_search::{Restrictions, SearchRequest};
-use lockstep_types::{ENGINE_VERSION, WriteMethod};
+use lockstep_types::WriteMethod;
 use serde_json::{Value, json};
 
 use crate::client::{INDEX_UID, get_ids};
@@ -20,21 +20,9 @@ fn run_restricted_search(engine: &TestEngine, body: &Value, excluded: &[&str]) -
 
 #[test]
 fn answers_with_exclusions_equal_those_of_an_index_without_the_attributes() {
-    compare_answers_with_exclusions(ENGINE_VERSION);
-}
-
-#[test]
-fn answers_with_exclusions_in_an_upgraded_index_equal_those_of_a_new_index() {
-    compare_answers_with_exclusions(2);
-}
-
-/// The index with the excluded attributes is created by `engine_version`.
-fn compare_answers_with_exclusions(engine_version: u32) {
     const DOCUMENT_COUNT: u64 = 6000;
     let settings = json!({"filterableAttributes": ["name"], "pagination": {"maxTotalHits": 9000}});
-    let [mut full, visible] = [engine_version, ENGINE_VERSION]
-        .map(|version| TestEngine::with_engine_version(version, settings.clone(), json!([])));
-    full.engine_version = ENGINE_VERSION;
+    let [full, visible] = [(); 2].map(|()| TestEngine::with_index(settings.clone(), json!([])));
     let random = &mut Random::from_key(&[1]);
     for (round, stride) in [1, 3, 40, 700, 2, 11].into_iter().enumerate() {
         let create_documents = |id: u64| {
@@ -87,12 +75,9 @@ fn a_number_in_an_excluded_attribute_matches_under_no_spelling_of_its_path() {
         {"id": 6, "prices": [[{"42.cost": 555}]]},
     ]);
     let excluded = ["prices.*", "!prices.42", "prices.42.cost"];
-    for engine in
-        [create_upgraded_index(documents.clone()), TestEngine::with_index(json!({}), documents)]
-    {
-        let response = run_restricted_search(&engine, &json!({"q": "555"}), &excluded);
-        assert_eq!(get_ids(&response["hits"]), [1]);
-    }
+    let engine = TestEngine::with_index(json!({}), documents);
+    let response = run_restricted_search(&engine, &json!({"q": "555"}), &excluded);
+    assert_eq!(get_ids(&response["hits"]), [1]);
 }
 
 #[test]
@@ -193,27 +178,6 @@ fn a_frequent_word_under_data_keys_degrades_a_search_with_a_leading_wildcard() {
     let response = run_restricted_search(&engine, &body, &[]);
     assert_eq!(get_ids(&response["hits"]), [1]);
     assert_ne!(response["degraded"], true);
-}
-
-/// Writes `documents` after an upgrade, to an index that engine version 2 created.
-fn create_upgraded_index(documents: Value) -> TestEngine {
-    let mut engine = TestEngine::with_engine_version(2, json!({}), json!([{"id": 0}]));
-    engine.engine_version = ENGINE_VERSION;
-    engine.write_documents(INDEX_UID, WriteMethod::Replace, documents.to_string());
-    engine
-}
-
-#[test]
-fn an_excluded_attribute_hides_no_number_beside_it_in_an_upgraded_index() {
-    let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": 4711, "cost": 5}]}]));
-    let response = run_restricted_search(&engine, &json!({"q": "4711"}), &["offers.cost"]);
-    assert_eq!(get_ids(&response["hits"]), [1], "a visible number is not found");
-}
-
-#[test]
-fn a_nested_part_number_matches_without_its_point_in_an_upgraded_index() {
-    let engine = create_upgraded_index(json!([{"id": 1, "offers": [{"sku": "777.12"}]}]));
-    assert_eq!(engine.search_ids(json!({"q": "77712"})), [1], "the part number is not found");
 }
 
 #[test]

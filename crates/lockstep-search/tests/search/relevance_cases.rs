@@ -367,25 +367,6 @@ fn an_attribute_that_moves_before_its_parent_becomes_the_title() {
 }
 
 #[test]
-fn an_attribute_that_moves_before_its_parent_reindexes_nothing_in_cluster_version_2() {
-    let documents = json!([{"id": 1, "product": {"name": "brake mounting kit"}}, {"id": 2, "product": {"name": "brake"}}]);
-    for (engine_version, expected) in [(2, [1, 2]), (3, [2, 1])] {
-        let settings = json!({"searchableAttributes": ["product", "product.name"]});
-        let mut engine = TestEngine::with_engine_version(2, settings, documents.clone());
-        engine.engine_version = engine_version;
-        let settings = json!({"searchableAttributes": ["product.name", "product"]});
-        engine.update_settings(crate::client::INDEX_UID, &settings);
-        let changed = json!([{"id": 1, "product": {"name": "brake mounting set"}}]).to_string();
-        engine.write_documents(
-            crate::client::INDEX_UID,
-            lockstep_types::WriteMethod::Replace,
-            changed,
-        );
-        assert_eq!(engine.search_ids(json!({"q": "brake"})), expected);
-    }
-}
-
-#[test]
 fn the_length_of_an_excluded_title_orders_no_hits() {
     let documents = json!([
         {"id": 1, "name_de": "Bremse vorne links innen oben", "name_en": "Front brake pad set"},

@@ -309,15 +309,11 @@ fn an_excluded_attribute_hides_no_number_beside_it() {
 #[test]
 fn a_frequent_number_beside_a_nested_attribute_to_search_on_degrades_the_answer() {
     // Keys that look like data share a path and need the stored documents.
-    for (engine_version, count_key, sku_key, degraded) in [
-        (2, "count", "sku", json!(null)),
-        (2, "1001count", "1001sku", json!(true)),
-        (lockstep_types::ENGINE_VERSION, "count", "sku", json!(null)),
-        (lockstep_types::ENGINE_VERSION, "1001count", "1001sku", json!(true)),
-    ] {
+    for (count_key, sku_key, degraded) in
+        [("count", "sku", json!(null)), ("1001count", "1001sku", json!(true))]
+    {
         let documents = (0..5001).map(|id| json!({"id": id, "name": format!("bolt {}", id.min(3)), "offers": {count_key: 2, sku_key: 7000 + id}}));
-        let engine =
-            TestEngine::with_engine_version(engine_version, json!({}), documents.collect());
+        let engine = TestEngine::with_index(json!({}), documents.collect());
         for (query, id, degraded) in [("bolt 2", 2, degraded), ("bolt 7004", 4, json!(null))] {
             let body = json!({"q": query, "attributesToSearchOn": ["name", "*sku"]});
             let response = engine.run_search(body).unwrap();

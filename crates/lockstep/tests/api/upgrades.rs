@@ -162,7 +162,6 @@ async fn compare_with_new_indexes(name: &str) -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the answers of a new index differ")]
 async fn an_index_of_0_2_0_answers_like_a_new_one() {
     compare_with_new_indexes(FIXTURE_NAMES[0]).await.unwrap();
 }
@@ -173,7 +172,6 @@ async fn an_index_of_0_3_0_answers_like_a_new_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the answers of a new index differ")]
 async fn an_index_of_0_2_0_that_0_3_0_has_upgraded_answers_like_a_new_one() {
     compare_with_new_indexes(FIXTURE_NAMES[2]).await.unwrap();
 }

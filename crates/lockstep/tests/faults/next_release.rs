@@ -4,14 +4,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use lockstep_verify::{Client, Cluster, Method, Workload, WorkloadOptions, wait_until};
+use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
 use serde_json::json;
 
 use crate::create_options;
 use crate::membership::verify_no_request_failed;
 
 /// The changes of the next release: a file under crates/, a text in it, and that text's replacement.
-const EDITS: [(&str, &str, &str); 10] = [
+const EDITS: [(&str, &str, &str); 9] = [
     ("lockstep-types/src/versions.rs", "ENGINE_VERSION: u32 = 4", "ENGINE_VERSION: u32 = 5"),
     // The setting `label`.
     (
@@ -34,12 +34,11 @@ const EDITS: [(&str, &str, &str); 10] = [
     ),
     ("lockstep-cluster/src/lease/holder.rs", "    LeaseRequest {\n", r#"$0 rack: "a".into(),"#),
     // An analyzer for which `+` is part of a word.
-    ("lockstep-types/src/versions.rs", r#""analyzer", 2, 3"#, r#""analyzer", 2, 5"#),
-    ("lockstep-types/src/versions.rs", "ANALYZER_VERSIONS: &[u32] = &[2, 3", "$0, 5"),
+    ("lockstep-types/src/versions.rs", r#""text section", 3, 3"#, r#""text section", 4, 4"#),
     (
-        "lockstep-index/src/segment/schema.rs",
-        "let tokenizer = Tokenizer::new(&options);",
-        r#"options.non_separator_tokens.extend((analyzer_version >= 5).then(|| "+".into())); $0"#,
+        "lockstep-index/src/analysis/settings.rs",
+        "to_vec(&settings.non_separator_tokens)",
+        r#"[$0, vec!["+".into()]].concat()"#,
     ),
 ];
 
@@ -71,21 +70,18 @@ async fn restart_node(
     cluster.set_binary(binary);
     cluster.start_node(node)?;
     cluster.wait_until_all_vote().await?;
+    cluster.wait_until_fresh(&[node]).await?;
     workload.wait_for_writes(20).await
 }
 
-/// Creates an index through `writer`, and returns whether its analyzer splits words at `+`. Every
-/// node must agree.
-async fn has_old_analyzer(cluster: &Cluster, writer: &Client, index: &str) -> Result<bool> {
-    let documents = json!([{"id": 1, "name": "clamp+gasket"}]);
-    writer.run_task(Method::POST, &format!("/indexes/{index}/documents"), &documents).await?;
-    let mut totals = Vec::new();
-    for client in cluster.list_clients() {
-        let answer = client.get_json(&format!("/indexes/{index}/search?q=gasket")).await?;
-        totals.push(answer["estimatedTotalHits"] == 1);
+/// Returns the nodes whose analyzer splits the words of the index `mixed` at `+`.
+async fn list_old_analyzer_nodes(cluster: &Cluster) -> Result<Vec<usize>> {
+    let mut nodes = Vec::new();
+    for (node, client) in cluster.list_clients().iter().enumerate() {
+        let answer = client.get_json("/indexes/mixed/search?q=gasket").await?;
+        nodes.extend((answer["estimatedTotalHits"] == 1).then_some(node));
     }
-    ensure!(totals.iter().all(|total| *total == totals[0]), "the nodes disagree: {totals:?}");
-    Ok(totals[0])
+    Ok(nodes)
 }
 
 #[tokio::test]
@@ -94,11 +90,13 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     let (next, current) = (build_next_release()?, create_options().binary);
     let mut cluster = Cluster::start(create_options()).await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
+    let (client, label) = (cluster.get_client(0), json!({"label": "north"}));
+    let documents = json!([{"id": 1, "name": "clamp+gasket"}]);
+    client.run_task(Method::POST, "/indexes/mixed/documents", &documents).await?;
     for node in 0..4 {
         restart_node(&mut cluster, &workload, node, &next).await?;
     }
-    let (client, label) = (cluster.get_client(0), json!({"label": "north"}));
-    assert!(has_old_analyzer(&cluster, &client, "mixed").await?);
+    assert_eq!(list_old_analyzer_nodes(&cluster).await?, [4]);
     let refusal = client.send_json(Method::PATCH, "/indexes/mixed/settings", &label).await?;
     assert_eq!(refusal.get_error_code(), "feature_not_enabled");
     client.run_task(Method::DELETE, "/indexes/mixed/settings", &json!({})).await?;
@@ -107,6 +105,7 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     let log = cluster.read_log(1)?;
     assert!(!log.contains("snapshot"), "node 1 did not open the next release's files: {log}");
     assert_eq!(client.get_json("/cluster").await?["clusterVersion"], 4);
+    assert_eq!(list_old_analyzer_nodes(&cluster).await?, [1, 4]);
     for node in [4, 1] {
         restart_node(&mut cluster, &workload, node, &next).await?;
     }
@@ -116,7 +115,6 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     };
     wait_until("the cluster version rises", has_risen).await?;
     client.run_task(Method::PATCH, "/indexes/mixed/settings", &label).await?;
-    assert!(has_old_analyzer(&cluster, &client, "mixed").await?);
-    assert!(!has_old_analyzer(&cluster, &client, "upgraded").await?);
+    assert!(list_old_analyzer_nodes(&cluster).await?.is_empty());
     verify_no_request_failed(&mut cluster, workload).await
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::normalized_columns::NormalizedColumns;
 use super::rows::{RangeTableCache, RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
@@ -66,7 +65,6 @@ pub(super) struct ColumnCaches {
     pub row_sets: RowSetCache,
     pub range_tables: RangeTableCache,
     pub summaries: SummaryCache,
-    pub normalized_columns: NormalizedColumns,
 }
 
 impl ColumnCaches {

@@ -58,11 +58,6 @@ impl<'a> ElementRestriction<'a> {
         Self { arrays: arrays.collect(), objects }
     }
 
-    /// Iterates over the field's columns in the tables of elements.
-    pub(super) fn iterate_value_columns(&mut self) -> impl Iterator<Item = &mut Column<'a>> {
-        self.arrays.iter_mut().flat_map(|array| array.values.iter_mut().flatten())
-    }
-
     /// Calls `visit` with the field's column and each element of the document that counts, and with
     /// the indexes of its array and run.
     fn visit_elements(

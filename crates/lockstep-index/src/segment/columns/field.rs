@@ -28,45 +28,21 @@ pub(crate) type RunCodes = SmallVec<[Arc<CodeSet>; 4]>;
 pub(crate) struct Scope<'a> {
     table: Table<'a>,
     segment: Option<&'a SegmentView>,
-    corrections: Option<&'a SectionCorrections>,
 }
 
 impl<'a> Scope<'a> {
     pub fn from_segment(segment: &'a SegmentView) -> Self {
-        Self { table: segment.columns().get_table(), segment: Some(segment), corrections: None }
+        Self { table: segment.columns().get_table(), segment: Some(segment) }
     }
 
-    /// The ordinal of an element is its code in `column`.
-    pub fn from_elements(column: &Column<'a>) -> Self {
-        Self { table: column.get_element_table(), segment: None, corrections: None }
+    /// The ordinals are the rows of `table`. That of an element is its code.
+    pub fn from_table(table: Table<'a>) -> Self {
+        Self { table, segment: None }
     }
 
     /// Returns the table that has `column`, which is a run of a field of this scope.
     pub fn get_column_table(&self, column: &Column<'a>) -> Table<'a> {
         self.segment.map_or(self.table, |_| column.owner.get_table())
-    }
-
-    /// Reads through the corrections of the segment, if it has them and `is_required` for it.
-    pub fn apply_corrections(self, is_required: impl FnOnce(&SegmentView) -> bool) -> Self {
-        let find_corrections = || {
-            let segment = self.segment?;
-            segment.corrections.as_deref().filter(|_| is_required(segment))
-        };
-        Self { corrections: self.corrections.or_else(find_corrections), ..self }
-    }
-
-    /// Returns `field` with the values by which it sorts and counts. See `normalized_columns`.
-    pub fn normalize_timestamps(&self, mut field: FieldView<'a>) -> FieldView<'a> {
-        if self.segment.is_some_and(|segment| segment.corrections.is_some()) {
-            let runs = field.layers.iter_mut().map(|(_, column)| column).chain([&mut field.base]);
-            let nested = field.restriction.iter_mut().flat_map(|it| it.iterate_value_columns());
-            for column in runs.flatten().chain(nested) {
-                if column.normalize_timestamps() {
-                    (field.lane, field.has_stored_codes) = (None, false);
-                }
-            }
-        }
-        field
     }
 
     /// The exclusive upper bound of ordinals.
@@ -76,21 +52,13 @@ impl<'a> Scope<'a> {
 
     pub fn open_field(&self, kind: ColumnKind, path: &str) -> FieldView<'a> {
         let layers = self.segment.map_or(&[][..], |segment| segment.overlay().get_layers(path));
-        let segment =
-            self.segment.filter(|_| kind == ColumnKind::Values && self.corrections.is_none());
-        let open_layer = |layer: &'a Layer| (layer, layer.find_column(kind, path));
+        let segment = self.segment.filter(|_| kind == ColumnKind::Values);
         FieldView {
-            layers: match self.corrections.zip(self.segment) {
-                Some((it, segment)) => {
-                    it.list_layers(segment, path).into_iter().map(open_layer).collect()
-                }
-                None => layers.iter().rev().map(|it| open_layer(it)).collect(),
-            },
+            layers: layers.iter().rev().map(|it| (&**it, it.find_column(kind, path))).collect(),
             base: self.table.find_column(kind, path),
             document_count: self.get_document_count(),
             lane: segment.and_then(|it| Lane::find(it.columns(), it.overlay(), path)),
             restriction: None,
-            has_stored_codes: true,
         }
     }
 }
@@ -108,17 +76,10 @@ pub struct FieldView<'a> {
     pub(super) lane: Option<Lane<'a>>,
     /// Applies to facets and sort keys.
     pub(super) restriction: Option<Box<ElementRestriction<'a>>>,
-    /// Whether its codes are those that filters resolve to.
-    pub(crate) has_stored_codes: bool,
 }
 
 impl<'a> FieldView<'a> {
     pub fn new(segment: &'a SegmentView, path: &str) -> Self {
-        Scope::from_segment(segment).normalize_timestamps(Self::open_stored(segment, path))
-    }
-
-    /// Like [`Self::new`], with the codes that filters resolve to.
-    pub(crate) fn open_stored(segment: &'a SegmentView, path: &str) -> Self {
         Scope::from_segment(segment).open_field(ColumnKind::Values, path)
     }
 

@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::build_cell::BuildCell;
-use super::corrections::LayerCorrections;
 use super::{Column, ColumnKind, Columns};
 use crate::layers::weigh_entries;
 use crate::rank_directory::RankDirectory;
@@ -23,7 +21,6 @@ pub(super) struct Layer {
     pub directory: RankDirectory,
     /// The file of `columns`, and any corrupt file that they were merged from.
     pub files: Vec<Arc<SpilledFile>>,
-    pub corrections: BuildCell<Box<LayerCorrections>>,
 }
 
 impl Layer {

@@ -151,8 +151,7 @@ impl<'a> MatchSet<'a> {
         (path, codes): (&str, &RunCodes),
         outputs: &MatchOutputs<'_>,
     ) -> Option<Self> {
-        let (facets, field) =
-            (outputs.list_lane_facets(segment), FieldView::open_stored(segment, path));
+        let (facets, field) = (outputs.list_lane_facets(segment), FieldView::new(segment, path));
         let counts = (facets.len() == outputs.facets.len())
             .then(|| count_interval(segment, (&field, codes), &facets))??;
         let codes = codes.clone();

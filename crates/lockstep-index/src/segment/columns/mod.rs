@@ -13,13 +13,11 @@
 
 mod anchor;
 mod batches;
-mod build_cell;
 mod cache_key;
 mod code_ranges;
 mod code_set;
 mod column;
 mod column_cache;
-mod corrections;
 mod count;
 mod coverage;
 mod elements;
@@ -30,7 +28,6 @@ mod interner;
 mod layer;
 pub(crate) mod layout;
 mod match_set;
-mod normalized_columns;
 mod overlay;
 pub(crate) mod rows;
 mod select;
@@ -47,11 +44,9 @@ mod write;
 pub(crate) use anchor::Anchor;
 pub use batches::visit_windows;
 pub(crate) use batches::{compact_ordinals, filter_bitmap, visit_batches};
-pub use build_cell::{PendingBuild, run_without_waiting};
 pub use cache_key::CacheKey;
 pub(crate) use code_set::CodeSet;
 pub(crate) use column::Column;
-pub(crate) use corrections::SectionCorrections;
 pub(crate) use elements::ElementRestriction;
 use facet_counts::ColumnCounts;
 pub use facet_counts::{FacetCounts, ValueCount};
@@ -73,9 +68,7 @@ pub use text_matches::{BatchVisitor, TextBase, TextMatches};
 pub use top::select_top_documents;
 pub use value::{ColumnValue, Number, ValueKey, normalize_facet_text};
 pub(crate) use value::{
-    DATE_TIME_LENGTH, LAST_MONTH_PREFIX, has_only_digit_groups, is_quantity,
-    normalize_last_month_timestamp, normalize_timestamp,
+    DATE_TIME_LENGTH, LAST_MONTH_PREFIX, has_only_digit_groups, is_last_day_timestamp, is_quantity,
+    normalize_timestamp,
 };
-pub(crate) use write::ChunkWriter;
-#[cfg(test)]
-pub(crate) use write::ColumnsBuilder;
+pub(crate) use write::{ChunkWriter, ColumnsBuilder, MAX_BUILDER_BYTES};

@@ -80,7 +80,6 @@ impl ColumnOverlay {
                 columns: columns.clone(),
                 directory: RankDirectory::new(ordinals),
                 files: Vec::from_iter(file.clone()),
-                corrections: Default::default(),
             });
             let field = self.fields.entry(name.clone()).or_default();
             let layers = &mut field.layers;
@@ -181,11 +180,5 @@ fn merge_layers(name: &str, layers: &[Arc<Layer>], files: &FileStore) -> Layer {
     let (columns, file) = open_section(section, documents.cardinality() as u32);
     let corrupt_files = layers.iter().flat_map(|layer| &layer.files).filter(|it| it.is_corrupt());
     let files = corrupt_files.cloned().chain(file).collect();
-    Layer {
-        directory: RankDirectory::new(documents.to_vec()),
-        documents,
-        columns,
-        files,
-        corrections: Default::default(),
-    }
+    Layer { directory: RankDirectory::new(documents.to_vec()), documents, columns, files }
 }

@@ -146,7 +146,7 @@ impl<'a> ColumnValue<'a> {
 
     /// Whether this is a timestamp whose row also has a smaller spelling of the same instant. Filters
     /// need it, because a plain date compares with the written text. Facets do not count it.
-    pub(super) fn is_further_spelling(self) -> bool {
+    pub(crate) fn is_further_spelling(self) -> bool {
         self.original.starts_with(FURTHER_SPELLING_PREFIX)
             && !self.normalized.starts_with(FURTHER_SPELLING_PREFIX)
     }
@@ -199,6 +199,15 @@ pub fn normalize_facet_text(text: &str) -> String {
 /// Converts a normalized RFC 3339 timestamp to UTC with nine fractional digits, so that the order
 /// of texts is the order of instants.
 pub(crate) fn normalize_timestamp(text: &str) -> Option<String> {
+    normalize_with_jiff(text).or_else(|| normalize_last_month_timestamp(text))
+}
+
+/// Whether the normalized `text` is a timestamp after 9999-12-30T22:00:00Z, where `jiff` ends.
+pub(crate) fn is_last_day_timestamp(text: &str) -> bool {
+    normalize_last_month_timestamp(text).is_some() && normalize_with_jiff(text).is_none()
+}
+
+fn normalize_with_jiff(text: &str) -> Option<String> {
     let bytes = text.as_bytes();
     if bytes.len() < 16 || [bytes[4], bytes[7], bytes[13]] != *b"--:" || text.ends_with(']') {
         return None;
@@ -210,9 +219,9 @@ pub(crate) fn normalize_timestamp(text: &str) -> Option<String> {
 
 /// Like [`normalize_timestamp`], for a text that starts with [`LAST_MONTH_PREFIX`]. The days of the
 /// year 10000 become December 32 and later, which keeps the order.
-pub(crate) fn normalize_last_month_timestamp(text: &str) -> Option<String> {
+fn normalize_last_month_timestamp(text: &str) -> Option<String> {
     let shifted = format!("9998-12-{}", text.strip_prefix(LAST_MONTH_PREFIX)?);
-    let shifted = normalize_timestamp(&shifted)?;
+    let shifted = normalize_with_jiff(&shifted)?;
     Some(match shifted.strip_prefix("9999-01-") {
         Some(rest) => {
             format!("{LAST_MONTH_PREFIX}{}{}", 31 + rest[..2].parse::<u8>().ok()?, &rest[2..])

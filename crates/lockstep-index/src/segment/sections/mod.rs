@@ -2,6 +2,7 @@
 //! give `SegmentView` a field for it; the compiler then lists the places that build and store it.
 
 mod columns;
+mod derived;
 mod documents;
 mod scalars;
 mod text;
@@ -11,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(super) use columns::extend_overlay;
+pub(crate) use derived::DerivedSections;
 use lockstep_types::IndexFile;
 use lockstep_types::versions::Format;
 
@@ -122,26 +124,12 @@ impl<'a> SegmentBuilder<'a> {
         })
     }
 
-    pub fn build_columns(
-        self,
-        source: &impl DocumentSource,
-    ) -> io::Result<Arc<OpenSection<Columns>>> {
-        self.build_section(source)
-    }
-
-    pub fn build_text(
-        self,
-        source: &impl DocumentSource,
-    ) -> io::Result<Arc<OpenSection<TextReader>>> {
-        self.build_section(source)
-    }
-
     pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
         let ((columns, scalars), (documents, text)) = run_both(
             || run_both(|| self.build_section(source), || self.build_section(source)),
             || run_both(|| self.build_section(source), || self.build_section(source)),
         );
-        Ok(SegmentView::new(self.schema, documents?, text?, columns?, scalars?))
+        Ok(SegmentView::new(documents?, text?, columns?, scalars?))
     }
 
     fn merge_section<Reader: SectionFormat>(
@@ -160,7 +148,6 @@ impl<'a> SegmentBuilder<'a> {
     pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
         let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView::new(
-            self.schema,
             documents,
             text,
             self.merge_section(source)?,
@@ -176,13 +163,7 @@ impl<'a> SegmentBuilder<'a> {
         let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView {
             live: input.live.clone(),
-            ..SegmentView::new(
-                self.schema,
-                documents,
-                input.text.clone(),
-                columns,
-                self.merge_section(source)?,
-            )
+            ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
         })
     }
 }

@@ -15,11 +15,7 @@ use super::scope::{Part, Scope};
 use crate::columns::layout::*;
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::value::FURTHER_SPELLING_PREFIX;
-use crate::columns::{
-    Column, ColumnValue, Number, ValueKey, normalize_facet_text, normalize_last_month_timestamp,
-    normalize_timestamp,
-};
-use crate::segment::schema::Schema;
+use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
 use crate::{FlatDocument, FlatField, FlatValue, Flattener, Settings, iterate_parent_paths};
 
 /// The approximate heap bytes of each part of a builder, including those of encoding it.
@@ -36,14 +32,12 @@ pub(crate) struct ColumnsBuilder<'a> {
     context: BuildContext<'a>,
     table: TableBuilder,
     document_count: u32,
-    /// False for an index of analyzer 2, in which every replica must delete by the same values.
-    keeps_further_spellings: bool,
 }
 
 struct BuildContext<'a> {
     settings: &'a Settings,
     heap_bytes: usize,
-    /// False for the stored columns of analyzer 2. See the module `corrections`.
+    /// See `TaskRules::has_inexact_elements`.
     has_exact_elements: bool,
     /// By path, the references to the elements of dotted keys of the last row that is not detached.
     dotted_references: HashMap<String, String>,
@@ -106,19 +100,13 @@ impl<'a> ColumnsBuilder<'a> {
             has_exact_elements: true,
             dotted_references: HashMap::default(),
         };
-        Self {
-            flattener: Flattener::new(),
-            context,
-            table: Default::default(),
-            document_count: 0,
-            keeps_further_spellings: false,
-        }
+        Self { flattener: Flattener::new(), context, table: Default::default(), document_count: 0 }
     }
 
-    pub fn from_schema(schema: &'a Schema) -> Self {
-        let mut builder = Self::new(&schema.settings);
-        builder.context.has_exact_elements = schema.version_2_column_settings.is_none();
-        builder.keeps_further_spellings = schema.analyzer_version >= 3;
+    /// Returns a builder for the element conditions of logged tasks of cluster version 2.
+    pub fn with_inexact_elements(settings: &'a Settings) -> Self {
+        let mut builder = Self::new(settings);
+        builder.context.has_exact_elements = false;
         builder
     }
 
@@ -136,20 +124,12 @@ impl<'a> ColumnsBuilder<'a> {
     }
 
     /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
-    pub fn finish(mut self, has_row_table: bool, analyzer_version: u32) -> Vec<u8> {
-        if self.keeps_further_spellings {
-            self.table.mark_further_spellings();
-        }
+    pub fn finish(mut self, has_row_table: bool) -> Vec<u8> {
+        self.table.mark_further_spellings();
         let mut section = Vec::new();
         let mut output = Output::new(&mut section, None);
         let mut rows = RowTableBuilder::new(Some(self.context.settings).filter(|_| has_row_table));
-        let table = self.table.write(
-            &mut output,
-            self.document_count,
-            None,
-            Some(&mut rows),
-            analyzer_version,
-        );
+        let table = self.table.write(&mut output, self.document_count, None, Some(&mut rows));
         let layout = SectionLayout { table, rows: rows.write(&mut output) };
         output.finish(&layout).expect("a Vec accepts every write");
         section
@@ -157,40 +137,9 @@ impl<'a> ColumnsBuilder<'a> {
 
     #[cfg(test)]
     pub fn finish_in_memory(self) -> crate::columns::Columns {
-        let section = self.finish(true, lockstep_types::versions::ANALYZER.current);
+        let section = self.finish(true);
         crate::columns::Columns::open(section.into()).unwrap()
     }
-}
-
-/// Returns a section whose only column has the entries of the value column `column`, with its texts
-/// normalized as analyzer 3 does.
-pub(in crate::segment::columns) fn write_normalized_column(column: &Column) -> Vec<u8> {
-    let settings = Settings::default();
-    let (mut builder, mut copy) = (ColumnsBuilder::new(&settings), ColumnBuilder::default());
-    let intern_code = |code| match column.get_value(code) {
-        ColumnValue { key: ValueKey::Number(number), original: "", .. } => {
-            let next_code = copy.get_code_count();
-            *copy.number_codes.entry(number).or_insert(next_code)
-        }
-        value => copy.intern_text(&mut builder.context, value.original),
-    };
-    let value_codes = (FIRST_VALUE_CODE..column.get_code_count()).map(intern_code);
-    let codes = Vec::from_iter((0..FIRST_VALUE_CODE).chain(value_codes));
-    for (stored_code, code) in (0..).zip(codes) {
-        let ordinals = column.list_posting(stored_code).into_iter();
-        copy.entries.extend(ordinals.map(|ordinal| (ordinal, code)));
-    }
-    copy.entries.sort_unstable();
-    builder.document_count = column.layout().document_count;
-    builder.table.column_indexes.insert(String::new(), 0);
-    builder.table.columns.push(copy);
-    builder.finish(false, 3)
-}
-
-/// Returns the instant of the normalized `text`, if `analyzer_version` reads it as a timestamp.
-fn normalize_instant(text: &str, analyzer_version: u32) -> Option<String> {
-    normalize_timestamp(text)
-        .or_else(|| normalize_last_month_timestamp(text).filter(|_| analyzer_version >= 3))
 }
 
 impl TableBuilder {
@@ -368,14 +317,13 @@ impl TableBuilder {
         document_count: u32,
         ordinal_map: Option<&[u32]>,
         mut rows: Option<&mut RowTableBuilder>,
-        analyzer_version: u32,
     ) -> TableLayout {
         let mut offsets = [Vec::new(), Vec::new()];
         for (path, index) in &self.column_indexes {
             let column = std::mem::take(&mut self.columns[*index]);
             let normalize = |original: &CompactString| {
                 let text = normalize_facet_text(original);
-                normalize_instant(&text, analyzer_version).unwrap_or(text)
+                normalize_timestamp(&text).unwrap_or(text)
             };
             let texts = Vec::from_iter(column.string_codes.keys().map(normalize));
             let strings = column.string_codes.iter().zip(&texts);
@@ -398,13 +346,7 @@ impl TableBuilder {
             let source = column.create_source(keys, ordinal_map);
             if let Some(mut encoded) = encode_column(output, &source, document_count, None) {
                 let code_count = FIRST_VALUE_CODE + encoded.layout.dictionary.value_count;
-                let elements = table.write(
-                    output,
-                    code_count,
-                    Some(&encoded.code_map),
-                    None,
-                    analyzer_version,
-                );
+                let elements = table.write(output, code_count, Some(&encoded.code_map), None);
                 encoded.layout.elements = Some(elements);
                 offsets[1].push(output.write_record(&path, encoded.start, &encoded.layout));
             }
@@ -454,7 +396,7 @@ impl ColumnBuilder {
         let timestamps =
             HashMap::from_iter(self.string_codes.iter().filter_map(|(text, &code)| {
                 let normalized = normalize_facet_text(text);
-                Some((code, (normalize_instant(&normalized, 3)?, text.as_str())))
+                Some((code, (normalize_timestamp(&normalized)?, text.as_str())))
             }));
         if timestamps.is_empty() {
             return;

@@ -18,7 +18,7 @@ use crate::storage::{FileStore, SpilledFile, spill_bytes};
 const TASK_COUNT: u32 = 16;
 const MAX_TASK_LENGTH: u32 = 1 << 19;
 /// A thread ends its chunk when its builder takes this much memory.
-pub(in crate::segment::columns) const MAX_BUILDER_BYTES: usize = 48 << 20;
+pub(crate) const MAX_BUILDER_BYTES: usize = 48 << 20;
 /// Further chunks are files.
 const MAX_HEAP_CHUNK_BYTES: usize = 192 << 20;
 
@@ -56,8 +56,8 @@ impl ChunkWriter<'_> {
 
     fn finish_chunk(&mut self) {
         let builder =
-            std::mem::replace(&mut self.builder, ColumnsBuilder::from_schema(self.schema));
-        let section = builder.finish(false, self.schema.analyzer_version);
+            std::mem::replace(&mut self.builder, ColumnsBuilder::new(&self.schema.settings));
+        let section = builder.finish(false);
         let heap_bytes = self.heap_chunk_bytes.fetch_add(section.len(), Relaxed);
         let (section, file) = if heap_bytes > MAX_HEAP_CHUNK_BYTES {
             spill_bytes(self.files, section)
@@ -89,7 +89,7 @@ impl ChunkWriter<'_> {
                 files,
                 schema,
                 heap_chunk_bytes,
-                builder: ColumnsBuilder::from_schema(schema),
+                builder: ColumnsBuilder::new(settings),
                 first_ordinal: if is_only_task { 0 } else { get_ordinal(positions.start) },
                 chunks: Vec::new(),
                 permit: None,
@@ -99,7 +99,7 @@ impl ChunkWriter<'_> {
                 return io::Result::Ok((
                     result,
                     Vec::new(),
-                    Some(writer.builder.finish(is_segment, schema.analyzer_version)),
+                    Some(writer.builder.finish(is_segment)),
                 ));
             }
             writer.finish_chunk();

@@ -7,14 +7,8 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 
-use super::scope::{Part, Scope};
-use crate::{FlatField, FlatValue, iterate_parent_paths};
-
-/// Whether the value at the path of `field` is an array, `{}` or `null`.
-pub(in crate::segment::columns) fn is_array_or_empty(field: &FlatField) -> bool {
-    field.in_array
-        || matches!(field.value, FlatValue::EmptyArray | FlatValue::EmptyObject | FlatValue::Null)
-}
+use super::scope::{Part, Scope, is_array_or_empty};
+use crate::iterate_parent_paths;
 
 /// For each path that the table row `scopes` has both as an object and as or in an array, returns
 /// the members of the object.

@@ -16,10 +16,7 @@ mod output;
 mod scope;
 
 pub(crate) use builder::ColumnsBuilder;
-pub(super) use builder::write_normalized_column;
-pub(crate) use chunks::ChunkWriter;
-pub(super) use chunks::MAX_BUILDER_BYTES;
-pub(super) use dotted_keys::is_array_or_empty;
+pub(crate) use chunks::{ChunkWriter, MAX_BUILDER_BYTES};
 pub(super) use entries::Entries;
 pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
 pub(super) use output::{Output, Scratch};

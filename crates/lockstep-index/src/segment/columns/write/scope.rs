@@ -5,7 +5,6 @@ use std::ops::Range;
 use compact_str::CompactString;
 use twox_hash::{XxHash3_64, XxHash3_128};
 
-use super::is_array_or_empty;
 use crate::{FlatDocument, FlatElement, FlatField, FlatValue, Settings, iterate_parent_paths};
 
 /// The bytes of an element's key that each of its first values decides. Similar elements then get
@@ -30,6 +29,12 @@ pub(super) struct Scope<'a> {
     pub has_dotted_key: bool,
     /// Whether it lies in the element that is made of the dotted keys beside an array.
     pub is_detached: bool,
+}
+
+/// Whether the value at the path of `field` is an array, `{}` or `null`.
+pub(super) fn is_array_or_empty(field: &FlatField) -> bool {
+    field.in_array
+        || matches!(field.value, FlatValue::EmptyArray | FlatValue::EmptyObject | FlatValue::Null)
 }
 
 pub(super) enum Part<'a> {

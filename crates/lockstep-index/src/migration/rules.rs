@@ -1,0 +1,67 @@
+//! The rules of each cluster version. Logs and archives replay a task under the rules of its batch,
+//! so every change to the result of a task needs a flag here.
+
+use lockstep_types::ENGINE_VERSION;
+
+/// The oldest cluster version under which this release registers a task.
+const OLDEST_LIVE_VERSION: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TaskRules {
+    pub engine_version: u32,
+}
+
+impl TaskRules {
+    /// Returns the likely rules of the task after a batch of `last_version`, if there was one.
+    pub fn predict_next(last_version: Option<u32>) -> Self {
+        Self { engine_version: last_version.unwrap_or(ENGINE_VERSION).max(OLDEST_LIVE_VERSION) }
+    }
+
+    /// The batch has the digest of version 1, and `migration::apply_task` applies its tasks.
+    pub fn has_version_1_tasks(self) -> bool {
+        self.engine_version == super::ENGINE_VERSION
+    }
+
+    /// An update follows `Shadowing::Version2`, and stores a new document as it is.
+    pub fn has_version_2_dotted_keys(self) -> bool {
+        self.engine_version <= 2
+    }
+
+    /// A prefix or substring may end before an accent, `"12E3"` equals a number, and the last day of
+    /// 9999 has no timestamps.
+    pub fn has_version_2_conditions(self) -> bool {
+        self.engine_version <= 2
+    }
+
+    /// A timestamp literal of the last day of 9999 compares with other strings as it is written.
+    pub fn compares_last_day_as_written(self) -> bool {
+        self.engine_version <= 3
+    }
+
+    /// A condition reads only the smallest of the spellings that a document has for one instant.
+    pub fn reads_one_spelling(self, label: IndexLabel) -> bool {
+        self.engine_version <= 3 && label == IndexLabel::VERSION_2
+    }
+
+    /// An element condition ignores objects without a value that has a column, and mixes dotted keys
+    /// with an array beside them.
+    pub fn has_inexact_elements(self, label: IndexLabel) -> bool {
+        self.engine_version <= 2 && label == IndexLabel::VERSION_2
+    }
+
+    /// Returns the label of an index that the task creates.
+    pub fn get_index_label(self) -> IndexLabel {
+        if self.engine_version <= 2 { IndexLabel::VERSION_2 } else { IndexLabel::LATER }
+    }
+}
+
+/// Whether cluster version 2 or an earlier one created an index. The state digest covers this
+/// number, so it never changes, and every later version gives the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(transparent)]
+pub(crate) struct IndexLabel(pub u32);
+
+impl IndexLabel {
+    const VERSION_2: Self = Self(2);
+    const LATER: Self = Self(3);
+}
