@@ -42,17 +42,8 @@ fn upload_file(format: DocumentFormat, file: &str) -> Result<Vec<Value>, String>
 
 /// Returns the documents of the valid rows, as `lockstep import --skip-invalid` reads them.
 fn import_valid_rows(file: &str) -> Result<Vec<Value>, String> {
-    let options = RowOptions {
-        format: CSV,
-        write: WriteContext::default(),
-        charset: None,
-        renamed_columns: [].into(),
-        mixed_attributes: [].into(),
-        number_cells: None,
-        rejected_lines: [].into(),
-    };
     let mut documents = Vec::new();
-    read_payload_rows(&options, file.as_bytes(), |row| {
+    read_payload_rows(&RowOptions::new(CSV), file.as_bytes(), |row| {
         documents.extend(row.document.map(|json| serde_json::from_str::<Value>(json).unwrap()))
     })
     .map_err(|error| error.message)?;

@@ -28,6 +28,21 @@ pub struct RowOptions<'a> {
     pub rejected_lines: BTreeSet<usize>,
 }
 
+impl RowOptions<'_> {
+    /// Returns the options with which an upload is read.
+    pub fn new(format: DocumentFormat) -> Self {
+        Self {
+            format,
+            write: WriteContext::default(),
+            charset: None,
+            renamed_columns: BTreeMap::new(),
+            mixed_attributes: BTreeSet::new(),
+            number_cells: None,
+            rejected_lines: BTreeSet::new(),
+        }
+    }
+}
+
 /// A CSV row or a JSON object.
 pub struct PayloadRow<'a> {
     /// The line on which the row begins, from 1.

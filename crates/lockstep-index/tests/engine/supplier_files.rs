@@ -233,25 +233,13 @@ pub fn list_rows(format: DocumentFormat, bytes: &[u8]) -> Vec<ListedRow> {
 pub fn try_list_rows(format: DocumentFormat, bytes: &[u8]) -> Result<Vec<ListedRow>, String> {
     let renamed_columns = [("Preis".to_owned(), "price:number".to_owned())].into();
     let mut rows = Vec::new();
-    read_payload_rows(
-        &RowOptions {
-            format,
-            write: Default::default(),
-            charset: None,
-            renamed_columns,
-            mixed_attributes: [].into(),
-            number_cells: None,
-            rejected_lines: [].into(),
-        },
-        bytes,
-        |row| {
-            let result = row.document.map(str::to_owned).map_err(|error| {
-                assert!(error.message.contains(&format!("at line {} ", row.line)), "{error}");
-                String::from_utf8_lossy(row.text).into_owned()
-            });
-            rows.push((row.line, result));
-        },
-    )
+    read_payload_rows(&RowOptions { renamed_columns, ..RowOptions::new(format) }, bytes, |row| {
+        let result = row.document.map(str::to_owned).map_err(|error| {
+            assert!(error.message.contains(&format!("at line {} ", row.line)), "{error}");
+            String::from_utf8_lossy(row.text).into_owned()
+        });
+        rows.push((row.line, result));
+    })
     .map_err(|error| error.message)?;
     Ok(rows)
 }

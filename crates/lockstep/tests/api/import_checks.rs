@@ -54,7 +54,22 @@ async fn empty_and_nested_values_count_as_erased() -> Result<()> {
     let prices = r#"{"id": "A1", "part": {"price": 35, "fits": []}}"#;
     shop.assert_file_refused("a.json", prices, "--index nested", "part.fits.make").await?;
     let complete = "id,part.name,part.brand,part.price\nA1,Pad,Ate,35\n";
-    shop.import("a.csv", complete, "--index nested").await.map(drop)
+    let output = shop.import("a.csv", complete, "--index nested").await?;
+    assert!(output.contains("`part.fits.make` in 1 documents"), "{output}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_attribute_that_the_file_does_not_name_is_not_erased() -> Result<()> {
+    let shop = Shop::start().await?;
+    let without_brand = "id,name,price\nA1,Pad,35\nA2,Filter,5\n";
+    shop.assert_refused(without_brand, "--index parts", r#"erase ["brand"]"#).await?;
+    let with_empty_brand = "id,name,brand,price\nA1,Pad,,35\nA2,Filter,Mann,5\n";
+    let output = shop.import("a.csv", with_empty_brand, "--index parts").await?;
+    assert!(output.contains("`brand` in 1 documents"), "{output}");
+    let output = shop.import("a.csv", with_empty_brand, "--index parts").await?;
+    assert!(output.starts_with("Imported 2 "), "{output}");
+    Ok(())
 }
 
 #[tokio::test]

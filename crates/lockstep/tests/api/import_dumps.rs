@@ -7,19 +7,20 @@ use crate::import::Shop;
 
 /// Returns a dump with the index `old`. It is not compressed, so it contains the document as text.
 fn build_dump(settings: Value) -> Result<Vec<u8>> {
-    build_dump_with_document(settings, json!({"id": "A1", "price": 98765}))
+    build_dump_with_documents(settings, &[json!({"id": "A1", "price": 98765})])
 }
 
-fn build_dump_with_document(settings: Value, document: Value) -> Result<Vec<u8>> {
+fn build_dump_with_documents(settings: Value, documents: &[Value]) -> Result<Vec<u8>> {
+    let lines = Vec::from_iter(documents.iter().map(Value::to_string)).join("\n");
     let encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
     let mut archive = tar::Builder::new(encoder);
     for (path, content) in [
-        ("metadata.json", json!({"dumpVersion": "V6"})),
-        ("indexes/old/metadata.json", json!({"uid": "old", "primaryKey": "id"})),
-        ("indexes/old/settings.json", settings),
-        ("indexes/old/documents.jsonl", document),
+        ("metadata.json", json!({"dumpVersion": "V6"}).to_string()),
+        ("indexes/old/metadata.json", json!({"uid": "old", "primaryKey": "id"}).to_string()),
+        ("indexes/old/settings.json", settings.to_string()),
+        ("indexes/old/documents.jsonl", lines),
     ] {
-        let (content, mut header) = (content.to_string(), tar::Header::new_gnu());
+        let mut header = tar::Header::new_gnu();
         header.set_size(content.len() as u64);
         header.set_mode(0o600);
         archive.append_data(&mut header, path, content.as_bytes())?;
@@ -76,12 +77,21 @@ async fn a_filter_rule_keeps_its_supported_patterns() -> Result<()> {
     Ok(())
 }
 
-/// See journal/bug-dump-document-aborts-import.md.
 #[tokio::test]
-#[should_panic(expected = "cannot import the index `old`")]
-async fn a_document_above_a_limit_does_not_abort_the_import() {
-    let shop = Shop::start().await.unwrap();
-    let nested = (0..70).fold(json!(1), |value, _| json!({"child": value}));
-    let dump = build_dump_with_document(json!({}), json!({"id": "A1", "tree": nested})).unwrap();
-    import_dump(&shop, &dump).await.unwrap();
+async fn a_document_above_a_limit_does_not_abort_the_import() -> Result<()> {
+    let shop = Shop::start().await?;
+    let nested = (0..200).fold(json!(1), |value, _| json!({"child": value}));
+    let documents = [
+        json!({"id": "A1", "tree": nested}),
+        json!({"id": "A2"}),
+        json!({"id": "A3", "text": "a".repeat(17 << 20)}),
+        json!({"id": "A".repeat(512)}),
+        json!({"id": "A5"}),
+    ];
+    let output = import_dump(&shop, &build_dump_with_documents(json!({}), &documents)?).await?;
+    for expected in [r#""A1" of `old`, in line 1 "#, r#""A3" of `old`"#, "in line 4 ", "0 keys"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(shop.list_values("old", "id").await?, json!(["A2", "A5"]));
+    Ok(())
 }

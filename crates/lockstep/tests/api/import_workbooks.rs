@@ -9,7 +9,9 @@ use serde_json::json;
 use crate::import::Shop;
 
 /// Returns a workbook with the header `id, price, stock`, the ids A1 and A2, and what `fill` writes.
-fn build_workbook(fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet>) -> Result<Vec<u8>> {
+pub fn build_workbook(
+    fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet>,
+) -> Result<Vec<u8>> {
     let mut workbook = Workbook::new();
     let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "price", "stock"])?;
     fill(sheet.write_column(1, 0, ["A1", "A2"])?)?;
@@ -74,11 +76,11 @@ async fn ids_keep_their_digits_and_masks() -> Result<()> {
     let shop = Shop::start().await?;
     let workbook = build_workbook(|sheet| {
         sheet.write_with_format(1, 0, 123, &Format::new().set_num_format("00000_);@"))?;
-        Ok(sheet.write(2, 0, 1_234_567_890_123_456_f64)?)
+        Ok(sheet.write(2, 0, 999_999_999_999_999_f64)?)
     })?;
     shop.import("a.xlsx", workbook, "--index new").await?;
-    assert_eq!(shop.list_values("new", "id").await?, json!(["00123", "1234567890123456"]));
-    let workbook = build_workbook(|sheet| Ok(sheet.write(2, 0, 1e17)?))?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["00123", "999999999999999"]));
+    let workbook = build_workbook(|sheet| Ok(sheet.write(2, 0, 1_234_567_890_123_450_f64)?))?;
     shop.assert_file_refused("a.xlsx", workbook, "--index new", "too many digits").await
 }
 
@@ -173,7 +175,11 @@ async fn a_header_without_rows_imports_nothing_in_any_format() -> Result<()> {
 }
 
 /// Returns a workbook with two `numbers` under `format_code` in `column`.
-fn build_formatted_workbook(column: u16, format_code: &str, numbers: [f64; 2]) -> Result<Vec<u8>> {
+pub fn build_formatted_workbook(
+    column: u16,
+    format_code: &str,
+    numbers: [f64; 2],
+) -> Result<Vec<u8>> {
     let format = Format::new().set_num_format(format_code);
     build_workbook(|sheet| {
         sheet.write_with_format(1, column, numbers[0], &format)?;

@@ -20,6 +20,7 @@ mod import_checks;
 mod import_dumps;
 mod import_equivalence;
 mod import_rejects;
+mod import_sheet_values;
 mod import_workbooks;
 mod limits;
 mod openapi;

@@ -1,21 +1,24 @@
 //! `lockstep import --meilisearch-dump`: loads the indexes, settings and keys of a dump.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lockstep_index::{RowOptions, read_payload_rows, read_row_id};
+use lockstep_types::{ApiError, DocumentFormat};
 use reqwest::{Method, StatusCode};
 use serde_json::{Map, Value, json};
 
 use super::dump_settings::{is_unset, remove_unsupported_settings};
 use super::format_index_path;
+use super::json_text::find_value;
 use super::stored_index::{StoredIndex, get_status};
 use crate::client::tasks::{TaskRequest, TaskSubmitter, is_rejection};
 
 /// The format that every Meilisearch 1.x writes.
 const DUMP_VERSION: &str = "V6";
-const TASK_BYTES: u64 = 200_000_000;
+const TASK_BYTES: usize = 200_000_000;
 
 struct DumpImport<'a> {
     submitter: &'a TaskSubmitter<'a>,
@@ -41,6 +44,23 @@ fn unpack_dump(path: &Path, directory: &Path) -> std::io::Result<()> {
     let mut archive = tar::Archive::new(flate2::read::MultiGzDecoder::new(File::open(path)?));
     archive.unpack(directory)?;
     std::io::copy(&mut archive.into_inner(), &mut std::io::sink()).map(drop)
+}
+
+/// Fails if the cluster would refuse the NDJSON `line`, and with it the other documents of its task.
+fn check_document(line: &[u8], primary_key: Option<&str>) -> Result<(), ApiError> {
+    let (format, mut result) = (DocumentFormat::Ndjson, Ok(()));
+    read_payload_rows(&RowOptions::new(format), line, |row| {
+        let check_id = |document| match primary_key {
+            Some(key) => read_row_id(format, document, key).map(drop),
+            None => Ok(()),
+        };
+        result = result.clone().and(row.document.and_then(check_id));
+    })?;
+    result
+}
+
+fn find_id_json<'a>(line: &'a [u8], primary_key: Option<&str>) -> Option<&'a str> {
+    Some(find_value(serde_json::from_slice(line).ok()?, primary_key?)?.get())
 }
 
 pub(super) async fn import_dump(submitter: &TaskSubmitter<'_>, path: &Path) -> Result<()> {
@@ -91,11 +111,24 @@ impl DumpImport<'_> {
         self.load_settings(uid, settings).await?;
 
         let mut reader = BufReader::new(File::open(directory.join("documents.jsonl"))?);
-        let mut document_count = 0;
+        let (mut document_count, mut line_count) = (0, 0);
         while !reader.fill_buf()?.is_empty() {
-            let mut body = Vec::new();
-            reader.by_ref().take(TASK_BYTES).read_to_end(&mut body)?;
-            reader.read_until(b'\n', &mut body)?;
+            let (mut body, mut line) = (Vec::new(), Vec::new());
+            while body.len() < TASK_BYTES && reader.read_until(b'\n', &mut line)? > 0 {
+                line_count += 1;
+                match check_document(&line, primary_key.as_str()) {
+                    Ok(()) => body.extend_from_slice(&line),
+                    Err(error) => self.omissions.push(format!(
+                        "the document {:.600} of `{uid}`, in line {line_count} of its \
+                         documents.jsonl: {error}",
+                        find_id_json(&line, primary_key.as_str()).unwrap_or("without an id")
+                    )),
+                }
+                line.clear();
+            }
+            if body.is_empty() {
+                break;
+            }
             let content_type = "application/x-ndjson".to_owned();
             let request = TaskRequest::new(
                 Method::POST,

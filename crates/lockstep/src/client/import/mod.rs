@@ -2,10 +2,12 @@
 
 mod column_types;
 mod columns;
-mod digit_mask;
 mod dump;
 mod dump_settings;
+mod erasure;
+mod hidden_cells;
 mod json_text;
+mod number_format;
 mod preview;
 mod rows;
 mod sheet_cells;
@@ -64,7 +66,7 @@ struct ImportOptions {
     /// With --update, add a document for each unknown id
     #[arg(long, requires = "update")]
     create_missing: bool,
-    /// Replace documents even if the rows lack most of their attributes
+    /// Replace documents without the check for erased attributes
     #[arg(long, conflicts_with = "update")]
     replace: bool,
     /// Also delete the documents that the file does not list
@@ -138,7 +140,7 @@ async fn import_rows(
     let rows = columns::read_matched_rows(&source, options, index.as_ref()).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {
-        preview::check_replacement(index, &rows).await?;
+        erasure::check_replacement(index, &rows).await?;
     }
     if options.dry_run {
         return preview::print_preview(index.as_ref(), &rows, options).await;

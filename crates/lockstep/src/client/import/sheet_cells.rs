@@ -4,19 +4,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
-use calamine::{Data, DataRef, Dimensions, Reader, SheetType, Xlsx};
+use calamine::{Data, DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 
-use super::digit_mask::{
-    FormatKind, apply_digit_mask, apply_text_format, pad_decimal, pad_negative_integer,
+use super::hidden_cells::{HiddenCellMode, HiddenRanges};
+use super::number_format::{
+    FormatKind, apply_digit_mask, apply_text_format, format_fraction, hides_value,
+    is_number_format, pad_decimal, pad_negative_integer,
 };
 
-/// From this magnitude on, a floating-point number stands for several integers.
-const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+/// A spreadsheet keeps 15 digits, and replaces the others by zeros.
+const MIN_INEXACT_INTEGER: f64 = 1e15;
+
+/// The days from the epoch of 1900 to that of 1904, and to the year 10000.
+const EPOCH_1904_DAY: f64 = 1462.0;
+const END_DAY: f64 = 2_958_466.0;
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+
+#[derive(Clone, Default, clap::Args)]
+pub(super) struct SheetOptions {
+    /// The sheet of a workbook that has several
+    #[arg(long, value_name = "NAME")]
+    pub sheet: Option<String>,
+    /// What to do with the hidden rows, columns and cells of a sheet [default: refuse the sheet]
+    #[arg(long, value_name = "MODE")]
+    hidden_cells: Option<HiddenCellMode>,
+}
 
 /// The columns in which every format that can be a digit mask is applied.
 #[derive(Clone, Default, PartialEq)]
@@ -35,28 +51,33 @@ pub(super) struct SheetCells {
     /// The cause for each row that has a value in several columns at once.
     pub row_errors: BTreeMap<u32, String>,
     /// The columns with numbers whose format was not applied, although it could make them codes.
-    /// For an ambiguous format, the value is a description of its first cell.
+    /// For an ambiguous format, the value describes its first cell and both readings.
     pub formatted_columns: BTreeMap<u32, Option<String>>,
     /// By row and column, the text of each number whose format adds zeros, such as `13.0460`.
     pub padded_decimals: BTreeMap<(u32, u32), String>,
     /// By row, the digits of each integer id whose format adds decimals.
     pub padded_ids: BTreeMap<u32, String>,
+    /// The cells whose format hides their value.
+    blanked_positions: BTreeSet<(u32, u32)>,
 }
 
 pub(super) fn read_cells(
     bytes: &[u8],
-    sheet: Option<&str>,
+    options: &SheetOptions,
     code_columns: &CodeColumns,
 ) -> Result<SheetCells> {
     verify_checksums(bytes).context("cannot read the workbook")?;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).context("cannot read the workbook")?;
     let has_placeholders = requests_calculation(bytes);
     let worksheets = workbook.sheets_metadata().iter().filter(|it| it.typ == SheetType::WorkSheet);
-    let names = Vec::from_iter(worksheets.map(|worksheet| worksheet.name.clone()));
+    let names = Vec::from_iter(worksheets.clone().map(|worksheet| worksheet.name.clone()));
+    let sheet = options.sheet.as_deref();
+    let candidates = worksheets
+        .filter(|it| sheet.map_or(it.visible == SheetVisible::Visible, |name| name == it.name));
     let mut sheets = Vec::new();
-    for name in names.iter().filter(|name| sheet.is_none_or(|sheet| sheet == *name)) {
-        let cells = read_values(&mut workbook, name, code_columns)?;
-        let formula_position = find_uncalculated_formula(&mut workbook, name, has_placeholders)?;
+    for name in Vec::from_iter(candidates.map(|worksheet| worksheet.name.clone())) {
+        let cells = read_values(&mut workbook, &name, code_columns)?;
+        let formula_position = find_uncalculated_formula(&mut workbook, &name, has_placeholders)?;
         if !cells.rows.is_empty() || formula_position.is_some() {
             sheets.push((name, cells, formula_position));
         }
@@ -65,7 +86,7 @@ pub(super) fn read_cells(
     let Some((name, mut cells, formula_position)) = sheets.pop() else {
         bail!(
             "found no sheet with data{}; the workbook has {names:?}",
-            sheet.map(|name| format!(" named `{name}`")).unwrap_or_default()
+            sheet.map_or(" that is visible".into(), |name| format!(" named `{name}`"))
         );
     };
     if let Some(position) = formula_position {
@@ -76,12 +97,28 @@ pub(super) fn read_cells(
         );
     }
     workbook
-        .merge_cells_by_sheet_name(name)?
+        .merge_cells_by_sheet_name(&name)?
         .iter()
         .for_each(|range| cells.fill_merged_range(range));
-    for (row, row_cells) in &cells.rows {
-        row_cells.iter().try_for_each(|(column, cell)| check_cell((*row, *column), cell))?;
+    if options.hidden_cells != Some(HiddenCellMode::Include) {
+        let ranges = HiddenRanges::read(bytes, &name).context("cannot read the workbook")?;
+        if let Some(position) = cells.remove_hidden_cells(&ranges) {
+            ensure!(
+                options.hidden_cells.is_some(),
+                "nothing was imported, because the sheet has hidden values, first in {}; pass \
+                 --hidden-cells skip to import only what the sheet shows, or --hidden-cells \
+                 include to import them too",
+                describe_cell(position)
+            );
+        }
     }
+    let end_day = END_DAY - if workbook.has_1904_epoch() { EPOCH_1904_DAY } else { 0.0 };
+    for (row, row_cells) in &cells.rows {
+        row_cells
+            .iter()
+            .try_for_each(|(column, cell)| check_cell((*row, *column), cell, end_day))?;
+    }
+    cells.describe_dates_among_numbers();
     Ok(cells)
 }
 
@@ -103,8 +140,19 @@ fn describe_cell((row, column): (u32, u32)) -> String {
     format!("row {} column {}", row + 1, column + 1)
 }
 
-fn check_cell(position: (u32, u32), cell: &Data) -> Result<()> {
+fn describe_readings(position: (u32, u32), text: &str, readings: &str) -> String {
+    format!("{} shows `{text}`, which can be {readings}", describe_cell(position))
+}
+
+fn check_cell(position: (u32, u32), cell: &Data, end_day: f64) -> Result<()> {
     match cell {
+        Data::DateTime(time) if time.is_datetime() && !(0.0..end_day).contains(&time.as_f64()) => {
+            bail!(
+                "{} holds the number {} under a date format, but no date has that number; change its format",
+                describe_cell(position),
+                time.as_f64()
+            )
+        }
         Data::Error(error) => bail!("{} holds the formula error {error}", describe_cell(position)),
         Data::Float(number) if !has_exact_digits(*number) => bail!(
             "{} holds a number near {number:e}, which has too many digits for a number cell; enter \
@@ -131,16 +179,30 @@ fn read_values(
 ) -> Result<SheetCells> {
     let mut cells = SheetCells::default();
     let (mut masked_cells, mut fraction_formats) = (Vec::new(), BTreeSet::new());
-    let mut padded_integers = Vec::new();
+    let (mut padded_integers, mut fractions) = (Vec::new(), Vec::new());
     let mut reader = workbook.worksheet_cells_reader(name)?;
     while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
-        let ((row, column), value) = (cell.get_position(), Data::from(cell.get_value().clone()));
+        let (row, column) = cell.get_position();
         let format = reader.styles().get(style_id).and_then(|style| style.number_format.as_ref());
+        let value = match (cell.get_value(), format) {
+            // The reader takes any unquoted d, m, h, y, s, b, e or g for a part of a date.
+            (DataRef::DateTime(time), Some(format)) if is_number_format(&format.format_code) => {
+                Data::Float(time.as_f64())
+            }
+            (value, _) => Data::from(value.clone()),
+        };
+        if format.is_some_and(|format| {
+            hides_value(&format.format_code, matches!(value, Data::String(_)))
+        }) {
+            cells.blanked_positions.insert((row, column));
+        }
         if let (Some(format), Data::Float(number)) = (format, &value)
             && has_exact_digits(*number)
         {
             let (format_code, digits) = (&format.format_code, format_cell(&value));
-            if let Some(text) = pad_decimal(&digits, format_code) {
+            if let Some(text) = format_fraction(*number, format_code) {
+                fractions.push(((row, column), text));
+            } else if let Some(text) = pad_decimal(&digits, format_code) {
                 let column_format = (column, format_code.clone());
                 masked_cells.push((row, column_format, text.clone(), FormatKind::Amount));
                 cells.padded_decimals.extend((text != digits).then_some(((row, column), text)));
@@ -176,6 +238,7 @@ fn read_values(
         }
     }
     let header_row = cells.rows.keys().next().copied();
+    cells.apply_fractions(fractions, code_columns);
     for (row, (column, _), text, _) in &padded_integers {
         if Some(*row) != header_row && Some(*column) != code_columns.key_column {
             cells.padded_decimals.insert((*row, *column), text.clone());
@@ -215,7 +278,7 @@ fn read_values(
         };
         let description = cells.formatted_columns.entry(column).or_default();
         if is_ambiguous && description.is_none() {
-            *description = Some(format!("{} shows `{text}`", describe_cell((row, column))));
+            *description = Some(describe_readings((row, column), &text, "an amount or a code"));
         }
     }
     Ok(cells)
@@ -254,6 +317,59 @@ fn find_uncalculated_formula(
 }
 
 impl SheetCells {
+    /// Returns the columns that have a cell below the header which `is_match` accepts.
+    fn find_columns(&self, is_match: fn(&Data) -> bool) -> BTreeSet<u32> {
+        let cells = self.rows.values().skip(1).flatten();
+        cells.filter(|(_, cell)| is_match(cell)).map(|(column, _)| *column).collect()
+    }
+
+    /// A fraction is its text in a column of text, and ambiguous in any other.
+    fn apply_fractions(
+        &mut self,
+        fractions: Vec<((u32, u32), String)>,
+        code_columns: &CodeColumns,
+    ) {
+        let mut text_columns = self.find_columns(|cell| matches!(cell, Data::String(_)));
+        text_columns.extend(code_columns.string_columns.iter().chain(&code_columns.key_column));
+        for ((row, column), text) in fractions {
+            if text_columns.contains(&column) {
+                self.rows.entry(row).or_default().insert(column, Data::String(text));
+            } else {
+                let describe = || describe_readings((row, column), &text, "a number or a size");
+                self.formatted_columns.entry(column).or_default().get_or_insert_with(describe);
+            }
+        }
+    }
+
+    /// A spreadsheet turns a typed `12.5` or `3/8` into a date in many locales.
+    fn describe_dates_among_numbers(&mut self) {
+        let number_columns = self.find_columns(|cell| matches!(cell, Data::Float(_)));
+        for (row, row_cells) in self.rows.iter().skip(1) {
+            let dates = row_cells.iter().filter(|(_, cell)| matches!(cell, Data::DateTime(_)));
+            for (column, cell) in dates.filter(|(column, _)| number_columns.contains(column)) {
+                let readings = "a date, or a number like others in its column";
+                let describe = || describe_readings((*row, *column), &format_cell(cell), readings);
+                self.formatted_columns.entry(*column).or_default().get_or_insert_with(describe);
+            }
+        }
+    }
+
+    /// Returns the position of the first cell that it removes.
+    fn remove_hidden_cells(&mut self, ranges: &HiddenRanges) -> Option<(u32, u32)> {
+        let mut first_position = None;
+        self.rows.retain(|&row, row_cells| {
+            row_cells.retain(|&column, _| {
+                let position = (row, column);
+                let is_hidden =
+                    ranges.contains_cell(position) || self.blanked_positions.contains(&position);
+                first_position = first_position.or(is_hidden.then_some(position));
+                !is_hidden
+            });
+            !row_cells.is_empty()
+        });
+        first_position
+    }
+
     /// Gives each row of `range` the value that the range shows. A row without a value of its own
     /// stays empty, and a header cell is not repeated.
     fn fill_merged_range(&mut self, &Dimensions { start, end }: &Dimensions) {

@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use lockstep_index::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
-use super::sheet_cells::CodeColumns;
+use super::sheet_cells::{CodeColumns, SheetOptions};
 use super::workbook::{SheetLayout, SheetRejects, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -40,9 +40,8 @@ pub(super) struct SourceOptions {
     /// The encoding of a file without a byte order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_name = "LABEL")]
     encoding: Option<String>,
-    /// The sheet of a workbook that has several
-    #[arg(long, value_name = "NAME")]
-    sheet: Option<String>,
+    #[command(flatten)]
+    sheet_options: SheetOptions,
     /// The character between CSV fields
     #[arg(long)]
     csv_delimiter: Option<char>,
@@ -70,7 +69,8 @@ impl Source {
         })?;
         // The rejects file of a workbook is CSV, and is imported with the same options.
         ensure!(
-            options.sheet.is_none() || matches!(file_format, FileFormat::Xlsx | FileFormat::Csv),
+            options.sheet_options.sheet.is_none()
+                || matches!(file_format, FileFormat::Xlsx | FileFormat::Csv),
             "--sheet applies only to a workbook"
         );
         let delimiter = options.csv_delimiter.map(u8::try_from).transpose().ok();
@@ -92,7 +92,7 @@ impl Source {
                 return Self::convert_sheet(
                     select_csv_format(Some(b',')),
                     bytes.into(),
-                    options.sheet.clone(),
+                    options.sheet_options.clone(),
                     CodeColumns::default(),
                     &SheetRejects::default(),
                 );
@@ -104,11 +104,11 @@ impl Source {
     fn convert_sheet(
         format: DocumentFormat,
         workbook: Bytes,
-        name: Option<String>,
+        options: SheetOptions,
         code_columns: CodeColumns,
         rejects: &SheetRejects,
     ) -> Result<Self> {
-        let (csv, layout) = convert_sheet_to_csv(workbook, name, code_columns, rejects)?;
+        let (csv, layout) = convert_sheet_to_csv(workbook, options, code_columns, rejects)?;
         Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
     }
 
@@ -124,7 +124,7 @@ impl Source {
         Self::convert_sheet(
             self.format,
             sheet.workbook.clone(),
-            sheet.name.clone(),
+            sheet.options.clone(),
             sheet.code_columns.clone(),
             &SheetRejects { rows, untyped_columns, key_column },
         )
@@ -144,7 +144,7 @@ impl Source {
         Self::convert_sheet(
             self.format,
             sheet.workbook.clone(),
-            sheet.name.clone(),
+            sheet.options.clone(),
             code_columns,
             &SheetRejects::default(),
         )

@@ -37,15 +37,8 @@ pub(super) fn encode_csv(rows: &[Row], primary_key: &str) -> Option<Vec<u8>> {
         .ok()?;
     let bytes = [header.into_inner().ok()?, body.into_inner().ok()?].concat();
 
-    let options = RowOptions {
-        format: ENCODED_FORMAT,
-        write: WriteContext { primary_key: Some(primary_key.to_owned()), ..Default::default() },
-        charset: None,
-        renamed_columns: Default::default(),
-        mixed_attributes: Default::default(),
-        number_cells: None,
-        rejected_lines: Default::default(),
-    };
+    let write = WriteContext { primary_key: Some(primary_key.to_owned()), ..Default::default() };
+    let options = RowOptions { write, ..RowOptions::new(ENCODED_FORMAT) };
     let (mut expected, mut is_equal) = (rows.iter().map(|row| row.document.as_str()), true);
     read_payload_rows(&options, &bytes, |row| {
         is_equal &= row.document.is_ok_and(|document| {

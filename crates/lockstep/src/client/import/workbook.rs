@@ -7,14 +7,13 @@ use bytes::Bytes;
 use calamine::Data;
 use lockstep_index::{parse_number_spelling, split_type_suffix};
 
-use super::sheet_cells::{CodeColumns, SheetCells, format_cell, read_cells};
+use super::sheet_cells::{CodeColumns, SheetCells, SheetOptions, format_cell, read_cells};
 
 /// What the CSV text of a sheet does not tell. Rows count from 1.
 #[derive(Default)]
 pub(super) struct SheetLayout {
     pub workbook: Bytes,
-    /// From `--sheet`.
-    pub name: Option<String>,
+    pub options: SheetOptions,
     /// The sheet row that each line belongs to.
     pub line_rows: Vec<u32>,
     /// For each line, whether each column has a number cell.
@@ -61,8 +60,8 @@ impl SheetLayout {
                 _ if attribute == primary_key => code_columns.key_column = Some(*column),
                 ("", None) => {}
                 ("", Some(description)) => bail!(
-                    "nothing was imported, because {description}, which can be an amount or a code; \
-                     pass --map '{name}={attribute}:number' for the number, or --map \
+                    "nothing was imported, because {description}; pass --map \
+                     '{name}={attribute}:number' for the number, or --map \
                      '{name}={attribute}:string' for the shown text"
                 ),
                 _ => drop(code_columns.string_columns.insert(*column)),
@@ -161,12 +160,13 @@ fn prepare_rejected_cells(
 /// type.
 pub(super) fn convert_sheet_to_csv(
     workbook: Bytes,
-    name: Option<String>,
+    options: SheetOptions,
     code_columns: CodeColumns,
     rejects: &SheetRejects,
 ) -> Result<(Vec<u8>, SheetLayout)> {
-    let SheetCells { mut rows, row_errors, formatted_columns, mut padded_decimals, padded_ids } =
-        read_cells(&workbook, name.as_deref(), &code_columns)?;
+    let SheetCells {
+        mut rows, row_errors, formatted_columns, mut padded_decimals, padded_ids, ..
+    } = read_cells(&workbook, &options, &code_columns)?;
     let formatted_columns =
         Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
             Some((column, format_cell(rows.values().next()?.get(&column)?), description))
@@ -177,7 +177,7 @@ pub(super) fn convert_sheet_to_csv(
 
     let (mut writer, mut layout) = (
         csv::Writer::from_writer(Vec::new()),
-        SheetLayout { workbook, name, code_columns, formatted_columns, ..Default::default() },
+        SheetLayout { workbook, options, code_columns, formatted_columns, ..Default::default() },
     );
     let rejects_suffixes =
         prepare_rejected_cells(&mut rows, &suffixes, rejects, &mut layout.escape_notes);

@@ -1,9 +1,15 @@
-//! Number formats that make a cell a code, whose leading zeros and separators exist only there.
+//! What the number format of a cell makes of its value: a code, a fraction, a date or nothing.
 
 use lockstep_index::parse_number_spelling;
 
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
+
+/// Parts of the formats of times that have digits, such as `hh:mm:ss.000` and `yyyy-mm-dd 00:00`.
+const TIME_PATTERNS: [&str; 5] = ["yy", ":m", "m:", "ss.0", "s].0"];
+
+/// The largest denominator of a spreadsheet's built-in formats is 999.
+const MAX_DENOMINATOR: u32 = 1024;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Token {
@@ -13,8 +19,13 @@ enum Token {
     OptionalDigit,
     Literal(char),
     DecimalPoint,
+    FractionBar,
     /// An exponent, a percent sign or another sign of a quantity.
     Operator,
+}
+
+fn is_digit(token: &Token) -> bool {
+    matches!(token, Token::RequiredDigit | Token::OptionalDigit)
 }
 
 /// A part of a format between semicolons.
@@ -66,7 +77,11 @@ fn parse_sections(format_code: &str) -> Vec<Section> {
                 }
             }
             '.' => tokens.push(Token::DecimalPoint),
-            ',' | '%' | '/' | 'E' | 'e' => tokens.push(Token::Operator),
+            '/' => tokens.push(Token::FractionBar),
+            ',' | '%' => tokens.push(Token::Operator),
+            'E' | 'e' if characters.as_str().starts_with(['+', '-']) => {
+                tokens.push(Token::Operator)
+            }
             _ => tokens.push(Token::Literal(character)),
         }
     }
@@ -134,12 +149,14 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
     let number = digits.parse().ok()?;
     let section = parse_sections(format_code).into_iter().find(|it| it.accepts_number(number))?;
     let tokens = section.tokens;
-    let is_digit = |token: &Token| matches!(token, Token::RequiredDigit | Token::OptionalDigit);
     let (first, last) = (tokens.iter().position(is_digit)?, tokens.iter().rposition(is_digit)?);
     let last_group_length = tokens[first..=last].iter().rev().take_while(|it| is_digit(it)).count();
     let is_separator = |token: &Token| matches!(token, Token::Literal(it) if last_group_length != 3 || !GROUP_SEPARATORS.contains(*it));
     let required_count = tokens.iter().filter(|token| **token == Token::RequiredDigit).count();
-    if tokens.contains(&Token::Operator) || tokens.contains(&Token::DecimalPoint) {
+    if [Token::Operator, Token::DecimalPoint, Token::FractionBar]
+        .iter()
+        .any(|it| tokens.contains(it))
+    {
         return None;
     }
     let is_grouped = !tokens[first..last].iter().all(is_digit);
@@ -222,6 +239,58 @@ pub(super) fn apply_text_format(text: &str, format_code: &str) -> Option<String>
     has_affix.then(|| Vec::from_iter(parts).join(text))
 }
 
+/// Whether a format that has the letters of a date is that of a number, as `0.00 EUR` is.
+pub(super) fn is_number_format(format_code: &str) -> bool {
+    let lowercase_code = format_code.to_ascii_lowercase();
+    parse_sections(format_code)[0].tokens.iter().any(is_digit)
+        && !TIME_PATTERNS.iter().any(|pattern| lowercase_code.contains(pattern))
+}
+
+/// Whether `format_code` shows nothing. Its fourth section is that of text.
+pub(super) fn hides_value(format_code: &str, is_text: bool) -> bool {
+    if is_text { format_code.ends_with(";;;") } else { format_code.starts_with(";;") }
+}
+
+/// Returns `number` as a fraction, if it is no integer and has a format such as `# ?/?` or
+/// `?/16\"`. It is never rounded, and is `None` if it needs more than `MAX_DENOMINATOR`.
+pub(super) fn format_fraction(number: f64, format_code: &str) -> Option<String> {
+    if number.fract() == 0.0 || !format_code.contains('/') {
+        return None;
+    }
+    let tokens = find_number_section(number, format_code)?.tokens;
+    let bar = tokens.iter().position(|token| *token == Token::FractionBar)?;
+    let numerator_start = bar - tokens[..bar].iter().rev().take_while(|it| is_digit(it)).count();
+    let denominator_text = String::from_iter(tokens[bar + 1..].iter().map_while(|it| match it {
+        Token::Literal(digit @ '1'..='9') => Some(*digit),
+        _ => is_digit(it).then_some('0'),
+    }));
+    if numerator_start == bar || denominator_text.is_empty() {
+        return None;
+    }
+    let first_digit = tokens.iter().position(is_digit)?;
+    let integer_end = tokens[..numerator_start].iter().rposition(is_digit);
+    let integer = integer_end.map_or(0.0, |_| number.abs().trunc());
+    let fraction = number.abs() - integer;
+    let fixed_denominator = denominator_text.parse().ok().filter(|it| *it > 0);
+    let denominators = fixed_denominator.into_iter().chain(2..=MAX_DENOMINATOR).map(f64::from);
+    let (numerator, denominator) = { denominators }.find_map(|denominator| {
+        let numerator = (fraction * denominator).round();
+        let is_exact = (numerator / denominator - fraction).abs() < 1e-12;
+        (is_exact && numerator > 0.0).then_some((numerator, denominator))
+    })?;
+    let integer_text = match integer_end.filter(|_| integer > 0.0) {
+        Some(end) => match join_literals(&tokens[end..numerator_start]).trim() {
+            "" => format!("{integer} "),
+            separator => format!("{integer}{separator}"),
+        },
+        None => String::new(),
+    };
+    let sign = if number < 0.0 { "-" } else { "" };
+    let prefix = join_literals(&tokens[..first_digit]);
+    let suffix = join_literals(&tokens[bar + 1 + denominator_text.len()..]);
+    Some(format!("{sign}{prefix}{integer_text}{numerator}/{denominator}{suffix}").trim().to_owned())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -248,6 +317,25 @@ mod tests {
         ] {
             let expected = Some((expected.to_owned(), FormatKind::Code));
             assert_eq!(apply_digit_mask(digits, format_code), expected);
+        }
+    }
+
+    #[test]
+    fn a_fraction_has_the_exact_value() {
+        for (number, format_code, expected) in [
+            (0.375, "# ?/?", Some("3/8")),
+            (-1.5, "# ??/??", Some("-1 1/2")),
+            (1.5, "?/?", Some("3/2")),
+            (2.5, r#"#\-?/16\""#, Some("2-8/16\"")),
+            (0.3, "# ?/10", Some("3/10")),
+            (0.3125, "# ?/?", Some("5/16")),
+            (0.333333333333333, "# ?/?", Some("1/3")),
+            (0.12345, "# ?/?", None),
+            (2.0, "# ?/?", None),
+            (2.5, "0.00 €/kg", None),
+            (2.5, "0.0/kg", None),
+        ] {
+            assert_eq!(format_fraction(number, format_code).as_deref(), expected, "{format_code}");
         }
     }
 
