@@ -16,7 +16,7 @@ use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StartError, open_consensus};
 use crate::leader_call::LeaderCalls;
-use crate::membership::Membership;
+use crate::membership::{Membership, check_peer_releases};
 use crate::node_context::NodeContext;
 use crate::offset_clock::OffsetClock;
 use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
@@ -32,7 +32,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the stores and starts the background tasks. Returns without waiting for any peer.
+    /// Opens the stores and starts the background tasks. It needs no peer.
     pub async fn start(
         config: ClusterConfig,
         runtime: Runtime,
@@ -53,8 +53,9 @@ impl Node {
             .await?;
             let has_other_data = payloads.get_usage().payload_count > 0
                 || engine.get_committed_checkpoint().is_some();
-            let consensus = open_consensus(&config, &runtime, &endpoint, has_other_data);
-            Ok::<_, StartError>((payloads, consensus.await?))
+            let consensus = open_consensus(&config, &runtime, &endpoint, has_other_data).await?;
+            check_peer_releases(&consensus, &endpoint).await?;
+            Ok::<_, StartError>((payloads, consensus))
         };
         let (payloads, consensus) = open_stores.await.inspect_err(|_| endpoint.close())?;
         let state_reader = consensus.clone();

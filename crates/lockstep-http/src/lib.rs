@@ -51,7 +51,6 @@ pub struct Api {
     connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
     search_log: search_log::SearchLog,
-    scope_deadlines: Arc<write::deletion_scope::ScopeDeadlines>,
     is_shutting_down: AtomicBool,
 }
 
@@ -73,7 +72,6 @@ impl Api {
             executor,
             parse_budget: admission::parse_budget::ParseBudget::new(&config.memory_budget),
             usage: Arc::default(),
-            scope_deadlines: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),
             search_log: search_log::SearchLog::new(config.slow_search_threshold),

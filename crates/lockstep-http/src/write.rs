@@ -1,6 +1,5 @@
 //! Task submission (P1), with validation of document payloads while they stream to the cluster.
 
-pub(crate) mod deletion_scope;
 pub(crate) mod id_list;
 
 use std::pin::pin;

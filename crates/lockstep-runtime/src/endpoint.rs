@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,9 +101,13 @@ struct Header<'a> {
     target_name: Option<&'a str>,
 }
 
-/// Fails unless this build speaks a protocol version from `oldest` to `newest`.
-pub(crate) fn check_protocol_range(oldest: u32, newest: u32) -> Result<(), String> {
-    let Format { oldest_readable, current, .. } = PEER_PROTOCOL;
+/// Fails unless `protocol` has a version from `oldest` to `newest`.
+pub(crate) fn check_protocol_range(
+    protocol: Format,
+    oldest: u32,
+    newest: u32,
+) -> Result<(), String> {
+    let Format { oldest_readable, current, .. } = protocol;
     (oldest <= current && oldest_readable <= newest).then_some(()).ok_or_else(|| {
         format!(
             "the other node speaks peer protocol version {newest}, and this one speaks versions \
@@ -117,6 +122,7 @@ type Service = Arc<dyn Fn(&[u8]) -> Dispatch + Send + Sync>;
 #[derive(Default)]
 struct Registry {
     cluster_id: RwLock<Option<ClusterId>>,
+    requires_current_protocol: AtomicBool,
     own_name: RwLock<Option<String>>,
     /// The member at each address.
     peer_names: RwLock<BTreeMap<String, String>>,
@@ -147,6 +153,11 @@ impl Endpoint {
 
     pub fn set_cluster_id(&self, cluster_id: ClusterId) {
         *self.registry.cluster_id.write() = Some(cluster_id);
+    }
+
+    /// With `is_required`, no request passes between this node and one of an older protocol version.
+    pub fn require_current_protocol(&self, is_required: bool) {
+        self.registry.requires_current_protocol.store(is_required, Ordering::Relaxed);
     }
 
     /// Ties each address to a member, so that a call which reaches another node is refused and
@@ -216,8 +227,9 @@ impl Endpoint {
 
     fn encode_header<R: Request>(&self, address: &str) -> Vec<u8> {
         let peer_names = self.registry.peer_names.read();
+        let protocol = self.registry.get_protocol();
         let header = Header {
-            protocol_range: (PEER_PROTOCOL.oldest_readable, PEER_PROTOCOL.current),
+            protocol_range: (protocol.oldest_readable, protocol.current),
             cluster_id: self.get_cluster_id(),
             service: R::SERVICE,
             target_name: peer_names.get(address).filter(|_| R::REQUIRES_CLUSTER_ID).map(|n| &n[..]),
@@ -241,9 +253,17 @@ impl Endpoint {
 }
 
 impl Registry {
+    fn get_protocol(&self) -> Format {
+        match self.requires_current_protocol.load(Ordering::Relaxed) {
+            true => Format { oldest_readable: PEER_PROTOCOL.current, ..PEER_PROTOCOL },
+            false => PEER_PROTOCOL,
+        }
+    }
+
     fn dispatch_request(&self, request: &[u8]) -> Dispatch {
         let ((oldest, newest), _) = decode_header(request)?;
-        check_protocol_range(oldest, newest).map_err(Refusal::ProtocolVersion)?;
+        check_protocol_range(self.get_protocol(), oldest, newest)
+            .map_err(Refusal::ProtocolVersion)?;
         let (header, body) = decode_header::<Header>(request)?;
         let cluster_ids = self.cluster_id.read().zip(header.cluster_id);
         if let Some((expected, received)) = cluster_ids

@@ -11,8 +11,12 @@
 /// the lowest value among the members, and gates new log entries, settings and indexing behavior.
 pub const ENGINE_VERSION: u32 = 4;
 
+/// The oldest cluster version in which this build registers tasks, and that its peers must support.
+pub const MIN_CLUSTER_VERSION: u32 = 3;
+
 pub const DATA_DIRECTORY: Format = Format::new("data directory", 2, 2);
-pub const PEER_PROTOCOL: Format = Format::new("peer protocol", 2, 2);
+/// Releases 0.2.0 and 0.3.0 both speak version 2, so only version 3 rules out 0.2.0.
+pub const PEER_PROTOCOL: Format = Format::new("peer protocol", 2, 3);
 pub const LOG_STORE: Format = Format::new("Raft log", 2, 2);
 pub const TASK_STORE: Format = Format::new("task store", 2, 2);
 pub const PAYLOAD_STORE: Format = Format::new("payload store", 1, 1);

@@ -20,8 +20,6 @@ use tokio::time::{sleep, timeout};
 use super::confirmation_file::ConfirmationFile;
 use crate::replica::{ReplicaContext, count_tasks, get_revision};
 
-/// The cluster version from which every member serves [`StoreConfirmation`].
-const STORED_CONFIRMATION_VERSION: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -219,9 +217,6 @@ impl ConfirmationStore {
     /// `task_uid`, which may be never.
     pub(super) async fn store_on_majority(self: &Arc<Self>, task_uid: TaskUid, revision: u32) {
         let consensus = &self.context.consensus;
-        if consensus.read_state(TaskState::cluster_version) < STORED_CONFIRMATION_VERSION {
-            return;
-        }
         // A batch that was copied from a peer can be ahead of the local log.
         let request = loop {
             match consensus

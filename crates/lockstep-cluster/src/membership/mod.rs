@@ -16,7 +16,7 @@ use std::sync::Arc;
 use admission::Admissions;
 use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
-pub(crate) use version::raise_initial_version;
+pub(crate) use version::{check_peer_releases, raise_initial_version};
 use voters::VoterChanges;
 
 use crate::background_tasks::BackgroundTasks;
@@ -39,6 +39,9 @@ impl Membership {
         tasks.spawn_with(&voters, async |voters| voters.run_voter_changes().await);
         tasks.spawn_with(node, async |node| {
             version::run_version_changes(&node.config, &node.consensus).await
+        });
+        tasks.spawn_with(node, async |node| {
+            version::run_protocol_changes(&node.consensus, &node.endpoint).await
         });
         tasks.spawn_with(node, async |node| handover::run_leader_watchdog(&node).await);
         Self { node: node.clone(), voters }

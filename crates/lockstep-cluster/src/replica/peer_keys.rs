@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use lockstep_runtime::{CallError, Disk, Lane, Priority, Refusal, Request};
+use lockstep_runtime::{Disk, Lane, Priority, Request};
 use lockstep_tasks::{ApiKey, TaskState};
 use lockstep_types::TimestampMicros;
 use serde::{Deserialize, Serialize};
@@ -115,23 +115,16 @@ impl PeerKeys {
     }
 
     /// Call it after the peer at `address` has sent a batch or offered a checkpoint, and before that
-    /// is published. A peer of release 0.2.0 lists no keys.
+    /// is published.
     pub async fn fetch_list(&self, context: &ReplicaContext, address: &str) -> io::Result<()> {
         let stored_revision = self.list.load().as_ref().map_or(0, |list| list.revision);
         let known_revision = stored_revision.max(context.consensus.get_api_key_revision());
-        let list = match context
-            .endpoint
-            .call(address, &ListKeys { known_revision }, CALL_TIMEOUT)
-            .await
-        {
-            Ok(Some(list)) => list,
-            Ok(None) | Err(CallError::Refused(Refusal::UnknownService(_))) => return Ok(()),
-            Err(error) => {
-                return Err(io::Error::other(format!(
-                    "the peer at {address} lists no API keys: {error}"
-                )));
-            }
-        };
+        let reply =
+            context.endpoint.call(address, &ListKeys { known_revision }, CALL_TIMEOUT).await;
+        let reply = reply.map_err(|error| {
+            io::Error::other(format!("the peer at {address} lists no API keys: {error}"))
+        });
+        let Some(list) = reply? else { return Ok(()) };
         let content = encode_record(&list);
         access_file(context, move |disk, path| disk.write_file_atomically(&path, &content)).await?;
         self.list.store(Some(Arc::new(list)));

@@ -18,7 +18,6 @@ use crate::auth::{Access, Action};
 use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
-use crate::write::deletion_scope::build_scope_check;
 use crate::write::id_list::{submit_deletion, submit_deletion_body};
 use crate::write::{submit_documents, submit_request, submit_task};
 
@@ -207,8 +206,6 @@ pub(super) async fn write_documents(
     let skip_creation = request.query.read("skipCreation", ErrorCode::InvalidSkipCreation)?;
     let is_update = request.head.method == Method::PUT;
     let full_feed = parse_full_feed(request, access)?;
-    let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
-    let precondition = filter.and_then(|it| build_scope_check(api, &request.index_uid, it.into()));
     let primary_key = request.query.get_text("primaryKey").map(str::to_owned);
     let context = WriteContext {
         primary_key: format
@@ -228,7 +225,7 @@ pub(super) async fn write_documents(
         full_feed,
         version: parse_version_parameter(request)?,
     };
-    let task = TaskRequest { precondition, ..TaskRequest::new(TaskOperation::Index(operation)) };
+    let task = TaskRequest::new(TaskOperation::Index(operation));
     let validator = PayloadValidator::with_context(format, context);
     submit_documents(api, request, task, validator, api.config.max_payload_bytes).await
 }
@@ -260,7 +257,6 @@ pub(super) async fn delete_by_filter(
     let filter_json = filter.to_string();
     let permit = api.parse_budget.acquire_permit(&request.head, filter_json.len()).await;
     check_deletion_filter(&filter, access)?;
-    let precondition = build_scope_check(api, &request.index_uid, filter);
     drop(permit);
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),
@@ -268,7 +264,7 @@ pub(super) async fn delete_by_filter(
     };
     let details =
         json!({"providedIds": 0, "deletedDocuments": null, "originalFilter": filter_json});
-    let task = TaskRequest { precondition, ..TaskRequest::new(TaskOperation::Index(operation)) };
+    let task = TaskRequest::new(TaskOperation::Index(operation));
     submit_request(api, request, task, Some(filter_json.into()), details).await
 }
 

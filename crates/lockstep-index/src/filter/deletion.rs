@@ -40,30 +40,6 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
     Ok(check_deletion_filter(index, json)?.evaluate(index))
 }
 
-/// Fails if a task of cluster version 2 with the filter `json` would select documents of `index` that
-/// a search excludes. Other errors of the filter are left to the task.
-pub fn check_version_2_deletion(index: &IndexView, json: &Value) -> Result<(), ApiError> {
-    let Some(filter) = check_deletion_filter(index, json).ok() else {
-        return Ok(());
-    };
-    let count_excluded = |segment| {
-        let rules = crate::migration::TaskRules { engine_version: 2 };
-        let selected = rules.select_documents(&filter, &index.schema, segment);
-        selected.andnot_cardinality(&filter.bind_segment(segment).evaluate())
-    };
-    match index.segments().iter().map(count_excluded).sum::<u64>() {
-        0 => Ok(()),
-        document_count => {
-            let message = format!(
-                "In cluster version 2, a deletion with this `filter` selects {document_count} \
-                 document(s) that a search with it excludes. Upgrade every node and wait for \
-                 cluster version 3, or delete the documents by id."
-            );
-            Err(ApiError::new(ERROR_CODE, message))
-        }
-    }
-}
-
 impl Filter {
     /// Refuses a deletion with `NOT IN []`, which spares no document. It is checked before a task
     /// is registered, so logged tasks keep their outcome.

@@ -76,7 +76,7 @@ async fn run_handshake(
         HandshakeError::Incompatible("the other end is not a Lockstep peer port".into())
     })?;
     let (newest, oldest) = (fields.get_u16_le().into(), fields.get_u16_le().into());
-    check_protocol_range(oldest, newest).map_err(HandshakeError::Incompatible)?;
+    check_protocol_range(PEER_PROTOCOL, oldest, newest).map_err(HandshakeError::Incompatible)?;
     let mut peer_ids = Vec::new();
     for _ in 0..fields.get_u8() {
         peer_ids.push(stream.read_u64_le().await?);

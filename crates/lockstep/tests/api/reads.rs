@@ -118,26 +118,3 @@ async fn unsupported_features_are_refused_by_name() -> Result<()> {
     }
     cluster.verify_convergence().await
 }
-
-#[tokio::test]
-async fn searches_that_meet_a_build_of_corrections_are_executed_again() -> Result<()> {
-    let arguments = ["--max-cluster-version", "2", "--max-concurrent-searches", "8"];
-    let (_cluster, client) = start_cluster(1, &arguments).await?;
-    let settings = json!({"filterableAttributes": ["fits", "offers.ended"]});
-    client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
-    let create_part = |id| {
-        let fits = json!([{"make": "Ford", "year": 1}, {"make": "Honda", "year": id + 2}]);
-        json!({"id": id, "fits": fits, "fits.count": 2, "offers": [{"shop": 1}]})
-    };
-    client.run_task(Method::POST, DOCUMENTS_PATH, &(0..20_000).map(create_part).collect()).await?;
-    let search =
-        json!({"filter": "fits.{year = 1} AND offers.{ended != true}", "facets": ["fits.make"]});
-    let searches = (0..8).map(|_| client.send_json(Method::POST, SEARCH_PATH, &search));
-    for response in futures::future::try_join_all(searches).await? {
-        assert_eq!(
-            response.into_success()?["facetDistribution"]["fits.make"],
-            json!({"Ford": 20_000})
-        );
-    }
-    Ok(())
-}

@@ -128,26 +128,18 @@ async fn follower_detects_a_fork_whose_tasks_are_deleted() -> Result<()> {
 
 /// Returns an upgraded cluster that has lost tasks of its backup in cluster version 2.
 async fn fork_in_cluster_version_2() -> Result<Cluster> {
-    let mut options = create_options().with_node_count(1);
+    let mut options = create_options().with_node_count(1).with_arguments(&SHORT_RETENTION);
     options.master_key = Some(MASTER_KEY.into());
-    options.environment.push(("LOCKSTEP_MAX_CLUSTER_VERSION".into(), "2".into()));
-    let mut cluster = Cluster::start(options).await?;
-    add_parts(&cluster, 0, 0..1).await?;
-    cluster.terminate_node(0).await?;
-    let image = cluster.create_image(0)?;
+    let mut cluster = Cluster::create(options).await?;
+    let fixture =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.2.0-forked.tar.gz");
+    let directory = cluster.get_scratch_directory().join("n0");
+    let decoder = flate2::read::GzDecoder::new(std::fs::File::open(fixture)?);
+    tar::Archive::new(decoder).unpack(&directory)?;
+    std::fs::rename(directory.join("backup"), get_backup_path(&cluster))?;
     cluster.verify_convergence().await?;
-    add_parts(&cluster, 0, 10..12).await?;
-    take_backup(&cluster, 0).await?;
-    cluster.roll_back_disk(0, &image)?;
-    clear_runtime_directory(&mut cluster, 0);
-    cluster.verify_convergence().await?;
-    let last_uid = add_parts(&cluster, 0, 20..26).await?;
-    cluster.get_client(0).run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
-    cluster.terminate_node(0).await?;
-    cluster.add_arguments(0, &["--max-cluster-version", "3"]);
-    cluster.add_arguments(0, &SHORT_RETENTION);
-    cluster.verify_convergence().await?;
-    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |uid| uid > last_uid).await?;
+    // Tasks 1 to 6 have reused the lost uids, and task 7 has deleted them.
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |uid| uid > 6).await?;
     Ok(cluster)
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::run_scenario;
 use crate::simulation::Simulation;
 
-/// The request that release 0.2.0 refuses as unknown.
+/// The request for the keys of a peer.
 #[derive(Serialize, Deserialize)]
 struct ListKeys {}
 
@@ -46,6 +46,10 @@ fn assert_deleted_key_is_refused(
     }
     simulation.start_hosts(&[behind]);
     simulation.run_for_millis(3000);
+    if !peer_lists_keys {
+        simulation.run_for_millis(10_000);
+        return assert!(simulation.count_published_tasks(behind) < task_count);
+    }
     simulation.wait_until(|simulation| simulation.count_published_tasks(behind) == task_count);
     let is_refused = simulation.get_node(behind).is_key_deleted_on_peer(&key.unwrap());
     assert!(is_refused, "a deleted key can read a newer document");
@@ -58,10 +62,8 @@ fn deleted_key_reads_no_copied_batch() {
     });
 }
 
-/// A known issue: see `journal/bug-deleted-key-reads-copied-batches.md`.
 #[test]
-#[should_panic(expected = "a deleted key can read a newer document")]
-fn deleted_key_reads_no_batch_copied_from_release_0_2() {
+fn node_publishes_no_batch_of_a_peer_that_lists_no_keys() {
     run_scenario(|it, leader, followers| {
         assert_deleted_key_is_refused(it, leader, followers, false)
     });

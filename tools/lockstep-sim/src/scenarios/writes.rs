@@ -9,9 +9,7 @@ use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::ErrorCode;
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{
-    HOST_COUNT, LEASE_DURATION, WRITE_DURATION, run_cluster, run_cluster_at_version, run_scenario,
-};
+use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
 use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 
@@ -375,24 +373,7 @@ fn leader_refuses_the_operator_commands_of_a_deleted_key() {
 
 #[test]
 fn recreated_uid_does_not_authorize_a_queued_write_of_the_deleted_key() {
-    recreate_key_of_queued_write::<true>(3);
-}
-
-#[test]
-fn recreated_uid_authorizes_no_queued_write_in_cluster_version_2() {
-    recreate_key_of_queued_write::<true>(2);
-}
-
-/// A known issue: see `journal/bug-recreated-key-uid.md`.
-#[test]
-#[should_panic(expected = "the deleted key's write was registered")]
-fn recreated_uid_authorizes_no_write_queued_by_release_0_2() {
-    recreate_key_of_queued_write::<false>(2);
-}
-
-/// Release 0.2.0 names a key only by its uid, as a request without `HAS_KEY_IDENTITY` does.
-fn recreate_key_of_queued_write<const HAS_KEY_IDENTITY: bool>(cluster_version: u32) {
-    run_cluster_at_version(HOST_COUNT, cluster_version, |simulation, leader, followers| {
+    run_scenario(|simulation, leader, followers| {
         let key = ApiKeyChange::Create(ApiKey { uid: "key".into(), ..ApiKey::default() }.into());
         let changes = [ApiKeyChange::Delete { uid: "key".into() }, key.clone()];
         let key = simulation
@@ -401,8 +382,9 @@ fn recreate_key_of_queued_write<const HAS_KEY_IDENTITY: bool>(cluster_version: u
         let held = simulation.hold_deletion(followers[0]);
         let request = TaskRequest {
             authorizing_key_uid: Some("key".into()),
-            authorizing_key: key.filter(|_| HAS_KEY_IDENTITY).map(|key| {
-                lockstep_tasks::ApiKeyIdentity { uid: key.uid, created_at: key.created_at }
+            authorizing_key: key.map(|key| lockstep_tasks::ApiKeyIdentity {
+                uid: key.uid,
+                created_at: key.created_at,
             }),
             ..create_request()
         };

@@ -1,4 +1,4 @@
-//! Creates a fixture of `crates/lockstep/tests/api/upgrades.rs` with released binaries.
+//! Creates a fixture in `crates/lockstep/tests/fixtures` with released binaries.
 //!
 //! Each binary in turn runs two rounds of writes on one data directory, with a checkpoint between
 //! them, and is then killed. The fixture holds:
@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use lockstep_verify::{Client, Cluster, ClusterOptions, Response, wait_until};
-use serde_json::{Map, Value};
+use lockstep_verify::{Client, Cluster, ClusterOptions, Method, Response, wait_until};
+use serde_json::{Map, Value, json};
 use tokio::process::Command;
 
 use self::writes::{Write, list_writes};
@@ -27,6 +27,9 @@ struct Arguments {
     /// The .tar.gz file to create.
     #[arg(long)]
     output: PathBuf,
+    /// Instead creates a node with the first binary that has lost tasks of its backup.
+    #[arg(long)]
+    forked: bool,
     /// Released `lockstep` binaries, oldest first.
     #[arg(required = true)]
     binaries: Vec<PathBuf>,
@@ -91,11 +94,11 @@ async fn read_answers(client: &Client) -> Result<Map<String, Value>> {
 async fn run_release(
     cluster: &mut Cluster,
     binary: &Path,
+    backup_path: &str,
     first_round: usize,
     cluster_version: &mut Option<u64>,
 ) -> Result<Map<String, Value>> {
-    let (client, backup_path) = (cluster.get_client(0), cluster.get_scratch_directory());
-    let backup_path = format!("{}/n0/backup", backup_path.display());
+    let client = cluster.get_client(0);
     cluster.set_binary(binary);
     cluster.verify_convergence().await?;
     *cluster_version = wait_until("the cluster version rises", async || {
@@ -109,12 +112,12 @@ async fn run_release(
     cluster.verify_convergence().await?;
 
     let mut follower = Command::new(binary);
-    follower.args(["backup", &backup_path, "--follow", "--url", &client.url]);
+    follower.args(["backup", backup_path, "--follow", "--url", &client.url]);
     let mut follower =
         follower.env("LOCKSTEP_MASTER_KEY", MASTER_KEY).kill_on_drop(true).spawn()?;
-    wait_for_backup(cluster, &backup_path, checkpoint_task_uid).await?;
+    wait_for_backup(cluster, backup_path, checkpoint_task_uid).await?;
     let last_task_uid = run_round(&client, first_round + 1).await?;
-    wait_for_backup(cluster, &backup_path, last_task_uid).await?;
+    wait_for_backup(cluster, backup_path, last_task_uid).await?;
     follower.kill().await?;
 
     let answers = read_answers(&client).await?;
@@ -125,23 +128,55 @@ async fn run_release(
     Ok(answers)
 }
 
+/// Rolls the node back behind its backup, reuses the lost task uids, and deletes those tasks.
+async fn run_fork(cluster: &mut Cluster, backup_path: &str) -> Result<()> {
+    let client = cluster.get_client(0);
+    let add_parts = async |ids: std::ops::Range<u32>| {
+        for id in ids {
+            client.run_task(Method::POST, "/indexes/parts/documents", &json!([{"id": id}])).await?;
+        }
+        anyhow::Ok(())
+    };
+    cluster.verify_convergence().await?;
+    add_parts(0..1).await?;
+    cluster.terminate_node(0).await?;
+    let image = cluster.create_image(0)?;
+    cluster.verify_convergence().await?;
+    add_parts(10..12).await?;
+    cluster.run_command(&["backup", backup_path, "--url", &client.url]).await?;
+    cluster.roll_back_disk(0, &image)?;
+    // An empty runtime directory is what a reboot leaves.
+    cluster.add_arguments(0, &["--runtime-dir", &format!("{backup_path}-run")]);
+    cluster.verify_convergence().await?;
+    add_parts(20..26).await?;
+    client.run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
+    cluster.terminate_node(0).await
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { output, binaries } = Arguments::parse();
+    let Arguments { output, forked, binaries } = Arguments::parse();
     let options = ClusterOptions::new(&binaries[0]).with_node_count(1);
     let options = options.with_arguments(&["--checkpoint-interval-ms", "86400000"]);
     let options = ClusterOptions { master_key: Some(MASTER_KEY.to_owned()), ..options };
     let mut cluster = Cluster::create(options).await?;
     let directory = cluster.get_scratch_directory().join("n0");
-    let mut cluster_version = None;
-    for (index, binary) in binaries.iter().enumerate() {
-        let answers = run_release(&mut cluster, binary, 2 * index, &mut cluster_version).await?;
-        std::fs::write(directory.join("answers.json"), serde_json::to_vec(&answers)?)?;
+    let backup_path = format!("{}/backup", directory.display());
+    if forked {
+        run_fork(&mut cluster, &backup_path).await?;
+    } else {
+        let mut version = None;
+        for (index, binary) in binaries.iter().enumerate() {
+            let answers =
+                run_release(&mut cluster, binary, &backup_path, 2 * index, &mut version).await?;
+            std::fs::write(directory.join("answers.json"), serde_json::to_vec(&answers)?)?;
+        }
     }
     let mut tar = Command::new("tar");
     // A `.tmp` file is a spare, which no node reads.
     tar.args(["--create", "--gzip", "--sort=name", "--exclude=*.tmp", "--file"]).arg(&output);
-    tar.arg("--directory").arg(&directory).args(["data", "backup", "answers.json"]);
+    tar.arg("--directory").arg(&directory).args(["data", "backup"]);
+    tar.args((!forked).then_some("answers.json"));
     ensure!(tar.status().await?.success(), "cannot create {}", output.display());
     Ok(())
 }

@@ -29,8 +29,6 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// For how long after a start or a restore stale reads wait for the replay of the local log.
 const MAX_REPLAY_WAIT: Duration = Duration::from_secs(120);
-/// The cluster version from which every member decodes [`Decline::StaleOnly`].
-const STALE_ONLY_DECLINE_VERSION: u32 = 3;
 
 pub fn build_unavailable_error() -> ApiError {
     build_refusal("has no complete index state yet. `GET /cluster` shows its progress")
@@ -171,11 +169,10 @@ impl ReadCoordinator {
 
     /// Returns the reply to a forwarded read for which the lease is not usable.
     fn get_lease_decline(&self) -> Decline {
-        let is_stale_only = self.leases.get_status(self.state.get_position())
-            == LeaseStatus::StaleOnly
-            && self.context.consensus.read_state(|state| state.cluster_version())
-                >= STALE_ONLY_DECLINE_VERSION;
-        if is_stale_only { Decline::StaleOnly } else { Decline::Unsuitable }
+        match self.leases.get_status(self.state.get_position()) {
+            LeaseStatus::StaleOnly => Decline::StaleOnly,
+            _ => Decline::Unsuitable,
+        }
     }
 
     async fn handle_forwarded_read(self: Arc<Self>, read: ForwardedRead) -> ReadReply {
