@@ -23,7 +23,12 @@ pub fn push_normalized(character: char, output: &mut String) {
                 Some(ascii) if ascii.bytes().all(|byte| byte.is_ascii_alphabetic()) => {
                     output.extend(ascii.chars().map(|letter| letter.to_ascii_lowercase()))
                 }
-                _ => output.push(if lowercase == 'ς' { 'σ' } else { lowercase }),
+                _ => output.push(match lowercase {
+                    'ς' => 'σ',
+                    // The micro sign. Greek words change too, but alike in documents and queries.
+                    'μ' => 'u',
+                    _ => lowercase,
+                }),
             }
         }
     });
@@ -32,12 +37,21 @@ pub fn push_normalized(character: char, output: &mut String) {
 /// Appends what the tokenizer reads in place of the non-ASCII `character`, which `rest` follows. A
 /// separator becomes an ASCII one, so that every other character of the result belongs to a word.
 pub(super) fn push_folded(character: char, rest: &str, output: &mut String) {
-    let starts_number = || rest.trim_start().starts_with(|next: char| next.is_ascii_digit());
+    let starts_number =
+        || matches!(rest.trim_start().as_bytes(), [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..]);
     match character {
         '×' => output.push_str("_x_"),
         // The diameter sign is usually written as this letter.
         'Ø' | 'ø' if !output.ends_with(char::is_alphabetic) && starts_number() => {
             output.push('_')
+        }
+        'Ω' | 'ω' | '\u{2126}' if is_unit_position(output, rest) => output.push_str("ohm"),
+        // Units in one character, such as `㎜`.
+        '℃' | '℉' | '\u{3371}'..='\u{337A}' | '\u{3380}'..='\u{33DF}' => {
+            decompose_compatible(character, |part| match part.is_ascii() {
+                true => output.push(part),
+                false => push_folded(part, "", output),
+            })
         }
         '¼'..='¾' | '⅐'..='⅞' => {
             output.extend(output.ends_with(|last: char| last.is_ascii_digit()).then_some('-'));
@@ -56,6 +70,13 @@ pub(super) fn push_folded(character: char, rest: &str, output: &mut String) {
         _ if CONTEXT_SEPARATORS.contains(&&*character.encode_utf8(&mut [0; 4])) => output.push(';'),
         _ => output.push('_'),
     }
+}
+
+/// Whether a Greek letter between the folded text `before` and `after` is a unit, as in `10 Ω` and `4.7kΩ`.
+fn is_unit_position(before: &str, after: &str) -> bool {
+    let number = before.strip_suffix(|prefix: char| prefix.is_ascii_alphabetic()).unwrap_or(before);
+    matches!(number.as_bytes(), [.., b'0'..=b'9'] | [.., b'0'..=b'9', b' '])
+        && !after.starts_with(char::is_alphabetic)
 }
 
 fn is_latin_letter(character: char) -> bool {

@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use rust_stemmers::{Algorithm, Stemmer};
 use smallvec::SmallVec;
 
+use super::markup::decode_entities;
 use super::normalize_text;
 use crate::Locale;
 
@@ -14,6 +15,8 @@ use crate::Locale;
 const MIN_PLURAL_LENGTH: usize = 4;
 /// In letters. Shorter pieces of a compound are mostly linking letters and endings.
 const MIN_PART_LENGTH: usize = 3;
+
+const SOFT_HYPHEN: char = '\u{AD}';
 
 /// Endings of a singular and of its plural. The last pair applies to any word.
 const PLURAL_ENDINGS: [(&str, &str); 10] = [
@@ -31,7 +34,10 @@ const PLURAL_ENDINGS: [(&str, &str); 10] = [
 
 /// The words that are an English plural of `word`, or that it is a plural of. Most do not exist.
 pub fn list_plural_forms(word: &str) -> impl Iterator<Item = CompactString> {
-    let is_english = word.bytes().all(|byte| byte.is_ascii_lowercase());
+    // A word of `dictionary` may have digits and separators, as `o-ring` and `4x4` do.
+    let is_english = word.is_ascii()
+        && word.ends_with(|last: char| last.is_ascii_alphanumeric())
+        && word.bytes().any(|byte| byte.is_ascii_lowercase());
     let mut forms = SmallVec::<[CompactString; 4]>::new();
     for &(singular, plural) in if is_english { &PLURAL_ENDINGS[..] } else { &[] } {
         for (from, to) in [(singular, plural), (plural, singular)] {
@@ -39,7 +45,8 @@ pub fn list_plural_forms(word: &str) -> impl Iterator<Item = CompactString> {
             if (from.is_empty() || from.as_bytes().last() == word.as_bytes().last())
                 && let Some(stem) = word.strip_suffix(from)
                 && stem.len() + plural.len() >= MIN_PLURAL_LENGTH
-                && !(plural == "s" && stem.ends_with('s'))
+                && (plural != "s"
+                    || stem.ends_with(|last: char| last != 's' && last.is_alphanumeric()))
             {
                 forms.push(CompactString::new(stem) + to);
             }
@@ -128,7 +135,7 @@ impl Language {
         if self.0 != Algorithm::German || original.len() < 2 * MIN_PART_LENGTH {
             return Vec::new();
         }
-        let lowercase = original.to_lowercase();
+        let lowercase = decode_entities(original).replace(SOFT_HYPHEN, "").to_lowercase();
         let parts: Vec<_> = GermanSegmenter.segment_str(&lowercase).map(normalize_text).collect();
         let endings = (1..parts.len().saturating_sub(1)).map(|start| parts[start..].concat());
         let beginnings = (2..parts.len()).map(|end| parts[..end].concat());

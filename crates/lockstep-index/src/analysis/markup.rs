@@ -1,4 +1,10 @@
-//! The HTML tags and entities that are separators.
+//! HTML tags, which are separators, and entities, which are read as their characters.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+/// The length of `&CounterClockwiseContourIntegral;`.
+const MAX_ENTITY_BYTES: usize = 33;
 
 const INLINE_TAGS: &str = "a abbr b big cite code del em font i img ins kbd mark nobr q s small \
                            span strike strong sub sup tt u wbr";
@@ -19,16 +25,67 @@ pub(super) fn is_block_tag(name: &str) -> bool {
     contains_name(BLOCK_TAGS, name)
 }
 
-/// `text` begins with `&` and ends with `;`. The entities of most symbols do not count, because
-/// their names occur in plain text, as in `male&female; piston&ring;`.
-pub(super) fn is_entity(text: &str) -> bool {
-    let name = &text[1..text.len() - 1];
-    let is_number = |prefix: &str, radix: u32| {
-        name.strip_prefix(prefix).is_some_and(|code| u32::from_str_radix(code, radix).is_ok())
+/// If an entity starts at the `&` at `offset` of `text`, returns its length and its characters.
+pub fn read_entity(text: &str, offset: usize) -> Option<(usize, Cow<'_, str>)> {
+    let is_name_byte = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'#';
+    let name = text.as_bytes()[offset + 1..]
+        .iter()
+        .copied()
+        .take(MAX_ENTITY_BYTES)
+        .take_while(is_name_byte);
+    let entity = text.get(offset..offset + name.count() + 2).filter(|it| it.ends_with(';'))?;
+    let characters = htmlize::unescape(entity);
+    // The library also decodes the start of `&notes;`.
+    let is_whole = !characters.ends_with(';') || characters == ";";
+    // The names of mathematical and other rare symbols occur in plain text, as in `male&female;`.
+    let is_common = |it: char| {
+        it.is_alphabetic()
+            || matches!(it, '\0'..='\u{24F}' | '\u{2000}'..='↓' | '−' | '≈' | '≤' | '≥')
     };
-    let is_text_character = |character: char| matches!(character, '\0'..='\u{24F}' | 'Α'..='ω' | '\u{2000}'..='↓' | '−' | '≈' | '≤' | '≥');
-    is_number("#", 10)
-        || is_number("#x", 16)
-        || (htmlize::ENTITIES.get(text.as_bytes()))
-            .is_some_and(|bytes| String::from_utf8_lossy(bytes).starts_with(is_text_character))
+    let is_plain_text = !entity.starts_with("&#")
+        && text[..offset].ends_with(char::is_alphabetic)
+        && !characters.starts_with(is_common);
+    (is_whole && !is_plain_text).then_some((entity.len(), characters))
+}
+
+/// A text whose entities are replaced by their characters.
+pub(super) struct DecodedText {
+    pub text: String,
+    /// The range of each entity in `text` and in the original.
+    entities: Vec<[Range<usize>; 2]>,
+}
+
+impl DecodedText {
+    /// Returns `None` if `original` has no entity.
+    #[inline]
+    pub fn new(original: &str) -> Option<Self> {
+        memchr::memchr(b'&', original.as_bytes()).and_then(|_| Self::decode_entities(original))
+    }
+
+    fn decode_entities(original: &str) -> Option<Self> {
+        let (mut text, mut entities, mut end) = (String::new(), Vec::new(), 0);
+        for (start, _) in original.match_indices('&') {
+            let Some((length, characters)) = read_entity(original, start) else { continue };
+            text.reserve(original.len() - end);
+            text.extend([&original[end..start], &characters]);
+            end = start + length;
+            entities.push([text.len() - characters.len()..text.len(), start..end]);
+        }
+        (end > 0).then(|| Self { text: text + &original[end..], entities })
+    }
+
+    /// Maps an `offset` in `text` to the original.
+    pub fn locate(&self, offset: usize) -> usize {
+        let count = self.entities.partition_point(|[decoded, _]| decoded.start <= offset);
+        self.entities[..count].last().map_or(offset, |[decoded, original]| {
+            offset
+                .checked_sub(decoded.end)
+                .map_or(original.start, |distance| original.end + distance)
+        })
+    }
+}
+
+#[inline]
+pub(super) fn decode_entities(text: &str) -> Cow<'_, str> {
+    DecodedText::new(text).map_or(text.into(), |decoded| decoded.text.into())
 }

@@ -9,6 +9,7 @@
 
 mod attributes;
 mod codes;
+mod dictionary;
 mod folding;
 mod language;
 mod markup;
@@ -19,6 +20,7 @@ mod terms;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
+mod tokens;
 
 pub use attributes::{
     ANY_KEY_SUFFIX, AttributeRole, create_path_suffix_term, is_category_attribute,
@@ -34,12 +36,13 @@ pub use codes::{
 };
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};
+pub use markup::read_entity;
+pub use numbers::trim_decimal_zeros;
 pub use synonyms::{Phrase, SynonymMap};
 pub use terms::{
-    Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants, write_pair_key,
-    write_title_key,
+    Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants,
+    write_code_pair_key, write_pair_key, write_title_key,
 };
 pub(crate) use terms::{PAIR_SEPARATOR, count_title_words, visit_terms};
-pub use tokenizer::{
-    Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList, Tokenizer, TokenizerOptions,
-};
+pub use tokenizer::{Tokenizer, TokenizerOptions};
+pub use tokens::{Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList};

@@ -3,7 +3,7 @@
 
 const MAX_INTEGER_DIGITS: usize = 6;
 const MAX_DECIMAL_DIGITS: usize = 4;
-/// More digits after a comma are a group of thousands or the next element of a list.
+/// More digits after a comma are a group of thousands or the next element of a list, except after `0,`.
 const MAX_COMMA_DECIMAL_DIGITS: usize = 2;
 /// Other quotients, such as `225/45`, are two numbers.
 const DENOMINATORS: [&[u8]; 7] = [b"2", b"3", b"4", b"8", b"16", b"32", b"64"];
@@ -11,9 +11,10 @@ const DENOMINATORS: [&[u8]; 7] = [b"2", b"3", b"4", b"8", b"16", b"32", b"64"];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum NumberForm {
     Integer,
-    Decimal,
-    /// A decimal with a comma at this offset.
-    CommaDecimal(usize),
+    /// Its mark is a point or a comma.
+    Decimal {
+        mark_offset: usize,
+    },
     Fraction,
 }
 
@@ -38,12 +39,40 @@ pub(super) fn scan_number(bytes: &[u8], start: usize) -> (usize, NumberForm) {
         return (middle, NumberForm::Integer);
     }
     match separator {
-        b'.' if right.len() <= MAX_DECIMAL_DIGITS => (end, NumberForm::Decimal),
-        b',' if right.len() <= MAX_COMMA_DECIMAL_DIGITS => (end, NumberForm::CommaDecimal(middle)),
+        b',' if right.len() > MAX_COMMA_DECIMAL_DIGITS && left != b"0" => {
+            (middle, NumberForm::Integer)
+        }
+        b'.' | b',' if right.len() <= MAX_DECIMAL_DIGITS => {
+            (end, NumberForm::Decimal { mark_offset: middle })
+        }
         b'/' if DENOMINATORS.contains(&right) && (left.len(), left) < (right.len(), right) => {
             (end, NumberForm::Fraction)
         }
         _ => (middle, NumberForm::Integer),
+    }
+}
+
+/// Whether a decimal without an integer part starts at `bytes[start]`, as in `.5 mm` and `M3x.5`. The
+/// point of `No.5` ends a word instead.
+#[inline]
+pub(super) fn starts_bare_decimal(bytes: &[u8], start: usize) -> bool {
+    let ends_word =
+        |byte: u8| !byte.is_ascii() || byte.is_ascii_alphanumeric() || b".)]".contains(&byte);
+    matches!(bytes[start..], [b'.', b'0'..=b'9', ..])
+        && match bytes[..start] {
+            [b'x'] | [.., b' ' | b'"' | b'0'..=b'9', b'x'] => true,
+            [.., previous] => !ends_word(previous),
+            [] => true,
+        }
+        && scan_number(bytes, start).1 != NumberForm::Integer
+}
+
+/// Removes the zeros that end the fraction of `number`, and then a last decimal point.
+#[inline]
+pub fn trim_decimal_zeros(number: &str) -> &str {
+    match number.ends_with('0') && number.contains('.') {
+        true => number.trim_end_matches('0').trim_end_matches('.'),
+        false => number,
     }
 }
 

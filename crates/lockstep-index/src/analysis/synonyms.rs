@@ -14,18 +14,21 @@ const MIN_JOINED_DIGIT_COUNT: usize = 5;
 pub struct Phrase {
     /// Each word with its distance from the first.
     pub words: Vec<(String, u32)>,
+    /// The concatenated [`Token::text`] of the words, by which the phrase matches a part number.
+    pub spelling: String,
 }
 
 impl Phrase {
     pub fn from_tokens<'a>(tokens: impl Iterator<Item = Token<'a>>) -> Self {
-        let (mut words, mut offset) = (Vec::new(), 0);
+        let (mut phrase, mut offset) = (Self::default(), 0);
         for token in tokens {
-            offset += if words.is_empty() { 0 } else { token.position_increment };
-            words.extend(
-                (token.kind != TokenKind::StopWord).then(|| (token.text.to_owned(), offset)),
-            );
+            offset += if phrase.words.is_empty() { 0 } else { token.position_increment };
+            if token.kind != TokenKind::StopWord {
+                phrase.words.push((token.term.to_owned(), offset));
+                phrase.spelling.push_str(token.text);
+            }
         }
-        Self { words }
+        phrase
     }
 }
 
@@ -48,7 +51,7 @@ impl SynonymMap {
                 (tokens
                     .iter()
                     .filter(|token| keeps_stop_words || token.kind != TokenKind::StopWord))
-                .for_each(|token| Self::extend_key(&mut key, token.text));
+                .for_each(|token| Self::extend_key(&mut key, token.term));
                 map.max_key_bytes = map.max_key_bytes.max(key.len());
                 map.alternatives.entry(key).or_default().extend_from_slice(&phrases);
             }

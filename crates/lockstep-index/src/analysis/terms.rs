@@ -10,6 +10,7 @@ use super::codes::{
     write_spelling_hash,
 };
 use super::language::push_inflection_free;
+use super::markup::decode_entities;
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
 
 pub(crate) const PAIR_SEPARATOR: char = ' ';
@@ -93,26 +94,46 @@ pub fn write_pair_key(left: &str, right: &str, key: &mut String) {
     push_inflection_free(&right[..right.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)], key);
 }
 
+/// Replaces `key` with the term of [`Namespace::Pairs`] for a code such as `H11`. Unlike the pairs for
+/// ranking, it keeps minor words and inflections.
+#[inline]
+pub fn write_code_pair_key(letters: &str, number: &str, key: &mut String) {
+    key.clear();
+    key.push_str(letters);
+    key.extend([PAIR_SEPARATOR, CODE_END]);
+    key.push_str(&number[..number.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)]);
+}
+
 impl TokenList {
-    /// If token `index` has a few letters and a number follows it, replaces `key` with their term of
-    /// [`Namespace::Pairs`]. Unlike the pairs for ranking, it keeps minor words and inflections.
+    /// If token `index` has a few letters and a number follows it, calls `visit` with their keys: that
+    /// of the number, and for a mixed number that of its whole number.
     #[inline]
-    pub fn write_code_pair_key(&self, index: usize, key: &mut String) -> bool {
-        let Some((letters, number)) = self.get(index).zip(self.get(index + 1)) else {
-            return false;
-        };
-        let is_code = letters.kind == TokenKind::Word
+    pub fn visit_code_pair_keys(
+        &self,
+        index: usize,
+        key: &mut String,
+        mut visit: impl FnMut(&str),
+    ) {
+        if let Some((letters, number)) = self.get(index).zip(self.get(index + 1))
+            && letters.kind == TokenKind::Word
             && is_code_token(letters)
             && number.kind == TokenKind::Number
-            && number.gap != Gap::Hard;
-        if is_code {
-            key.clear();
-            key.push_str(letters.text);
-            key.extend([PAIR_SEPARATOR, CODE_END]);
-            key.push_str(&number.text[..number.text.floor_char_boundary(MAX_PAIR_TOKEN_BYTES)]);
+            && number.gap != Gap::Hard
+        {
+            let whole_number = split_mixed_number(number).map(|(whole, _)| whole);
+            for number in [number.term].into_iter().chain(whole_number) {
+                write_code_pair_key(letters.text, number, key);
+                visit(key);
+            }
         }
-        is_code
     }
+}
+
+/// Returns the whole number and the fraction of the number `token`, if it has both.
+#[inline]
+fn split_mixed_number(token: Token<'_>) -> Option<(&str, &str)> {
+    let length = token.text.bytes().take(3).position(|byte| byte == b'-')?;
+    Some((&token.text[..length], &token.text[length + 1..]))
 }
 
 pub fn write_title_key<'a>(words: impl Iterator<Item = &'a str>, key: &mut String) {
@@ -169,14 +190,18 @@ pub fn visit_variants(
                 visit(&digits, token_count);
             }
         }
-        // `2 1/2` and `8,10` may also be two numbers.
         TokenKind::Number => {
-            let separator = if original.contains(',') { '.' } else { '-' };
-            if let Some((left, right)) = token.text.split_once(separator)
-                && (separator == '.' || original.contains(char::is_whitespace))
-            {
-                [left, right]
-                    .into_iter()
+            if let Some((whole, fraction)) = split_mixed_number(token) {
+                visit(whole, 1);
+                // `2 1/2` may also be two numbers.
+                if decode_entities(original).contains(char::is_whitespace) {
+                    visit(fraction, 1);
+                }
+            } else if original.contains(',') {
+                // So may `8,10`.
+                token
+                    .text
+                    .split('.')
                     .filter(|part| !part.is_empty())
                     .for_each(|part| visit(part, 1));
             }
@@ -217,18 +242,15 @@ pub(crate) fn visit_terms(
             continue;
         }
         if token.kind != TokenKind::StopWord {
-            visit(Namespace::Words, token.text, position);
+            visit(Namespace::Words, token.term, position);
         }
         if token.kind == TokenKind::Number || !languages.is_empty() {
             visit_variants(text, tokens, index, languages, |variant, _| {
                 visit(Namespace::Variants, variant, 0)
             });
         }
-        if token.kind == TokenKind::Number
-            && index > 0
-            && tokens.write_code_pair_key(index - 1, key)
-        {
-            visit(Namespace::Pairs, key, 0);
+        if token.kind == TokenKind::Number && index > 0 {
+            tokens.visit_code_pair_keys(index - 1, key, |key| visit(Namespace::Pairs, key, 0));
         }
         previous = previous.filter(|_| token.gap != Gap::Hard);
         if is_counted(tokens, index, token)
@@ -236,13 +258,13 @@ pub(crate) fn visit_terms(
             && (kind == ValueKind::Title || is_size_pair(left, token))
         {
             key.clear();
-            write_pair_key(left.text, token.text, key);
+            write_pair_key(left.term, token.term, key);
             visit(Namespace::Pairs, key, 0);
         }
     }
     if kind == ValueKind::Title && !tokens.is_empty() {
         key.clear();
-        write_title_key(tokens.iter().map(|token| token.text), key);
+        write_title_key(tokens.iter().map(|token| token.term), key);
         visit(Namespace::Titles, key, 0);
     }
     if kind == ValueKind::PartNumber

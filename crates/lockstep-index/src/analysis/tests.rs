@@ -15,7 +15,7 @@ fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {
     tokenizer.tokenize(text, &mut tokens);
     let words = tokens.iter().filter(|token| token.kind != TokenKind::StopWord);
     let rendered =
-        words.map(|token| format!("{}{}", ["+", "_", " ", "|"][token.gap as usize], token.text));
+        words.map(|token| format!("{}{}", ["+", "_", " ", "|"][token.gap as usize], token.term));
     rendered.collect::<String>().chars().skip(1).collect()
 }
 
@@ -30,7 +30,14 @@ fn tokens_are_normalized_words_and_whole_numbers() {
         ("1/2 in 2-1/2 in 2 1/2 x 2½ x ¾", "1/2 in 2-1/2 in 2-1/2 x 2-1/2 x 3/4"),
         ("1/4-20 1/2 M8 1/2 225/45 1/2/2024", "1/4_20 1/2 m+8 1/2 225_45 1_2_2024"),
         ("2,5 1,000 0.986.123 0412.30", "2.5 1_000 0_986_123 0412_30"),
-        ("<p>Ceramic<br/>pad</p> <a href=\"x\">R&amp;D</a>", "ceramic|pad|r d"),
+        ("<p>Ceramic<br/>pad</p> <a href=\"x\">R&amp;D</a>", "ceramic|pad|r_d"),
+        ("1.50 12.00R24 100 0.0 2,50 0,125", "1.5 12+r+24 100 0 2.5 0.125"),
+        (
+            ".5 (.030) M3x.50 Ø.5 No.5 Max.5 ...5 .1.2.3",
+            "0.5 0.03 m+3+x+0.5 0.5 no_5 max_5 5 1_2_3",
+        ),
+        ("10µF 10μF 4.7 kΩ 8\u{2126} 5㎜ 90℃ 2㎌", "10+uf 10+uf 4.7 kohm 8+ohm 5+mm 90_c 2+uf"),
+        ("πίσω 10 ώρες 2 ωρες", "πισω 10 ωρεσ 2 ωρεσ"),
         ("<john> a <b and c> d", "john a b and c d"),
     ] {
         assert_eq!(render_tokens(&Tokenizer::default(), text), expected, "{text}");
@@ -79,9 +86,9 @@ fn ascii_path_equals_general_path() {
 
 #[test]
 fn tokens_of_any_text_are_ordered_ranges() {
-    const PIECES: [&str; 24] = [
-        "a", "B", "x", "1", "2", "/", ".", ",", " ", "-", "½", "é", "\u{301}", "ǆ", "ﷺ", "车", "×",
-        "Ø", "<b>", "&lt;", "#", "\0", "İ", "㈱",
+    const PIECES: [&str; 29] = [
+        "0", "&fjlig;", "&shy;", "㎧", "각", "a", "B", "x", "1", "2", "/", ".", ",", " ", "-", "½",
+        "é", "\u{301}", "ǆ", "ﷺ", "车", "×", "Ø", "<b>", "&lt;", "#", "\0", "İ", "㈱",
     ];
     let (random, mut tokens) = (&mut StdRng::seed_from_u64(1), TokenList::default());
     let languages =
@@ -221,6 +228,7 @@ fn a_dictionary_word_splits_no_other_word() {
     for (text, expected) in [
         ("HONDA/CIVIC BRACKET ACURA MAC ÄAC", "honda_civic bracket acura mac aac"),
         ("A/C (A/C) AC12 4x4 14x40", "a/c a/c ac_12 4x4 14+x+40"),
+        ("a/c 4X4s 4x4sport c++std A&#47;C", "a/c 4x4s 4x4_sport c++_std a/c"),
         ("C++17 C++x 前刹车片 前A/C", "c++_17 c++_x 前_刹车_片 前_a/c"),
     ] {
         assert_eq!(render_tokens(&Tokenizer::new(&options), text), expected, "tokens of {text}");
@@ -228,10 +236,14 @@ fn a_dictionary_word_splits_no_other_word() {
 }
 
 #[test]
-fn tags_and_entities_are_separators() {
+fn tags_are_separators_and_entities_are_decoded() {
     let options = TokenizerOptions::default();
     for (text, expected) in [
-        ("Driver&#x27;s M8&times;30 &frac12; &Oslash;12 &#128512;", "driver s m+8 30 12"),
+        (
+            "Driver&#x27;s M8&times;30 in &frac12; &Oslash;12 &#128512;",
+            "driver_s m+8_x_30 in 1/2 12 😀",
+        ),
+        ("&notes; &amp;uuml; &check; a&#150;b &fjlig;ord &#; &", "notes|uuml|a_b fjord"),
         ("<section>Ceramic</section> <del>old</del> pad", "ceramic|old pad"),
         ("male&female; piston&ring; R&D; x", "male_female|piston_ring|r_d|x"),
     ] {

@@ -199,13 +199,13 @@ impl<'a> Matcher<'a> {
         let mut comparison_units = 0;
         for (index, token) in self.tokens.iter().enumerate() {
             let may_match = tests_all
-                || self.prefilter.admit_token(token.text)
-                || (self.has_variants && token.kind == TokenKind::Number && token.text.len() > 3);
+                || self.prefilter.admit_token(token.term)
+                || (self.has_variants && token.kind == TokenKind::Number && token.text.len() > 2);
             if !may_match || matches.last().is_some_and(|last| last.end > token.start) {
                 continue;
             }
             let mut alternatives = self.alternatives.iter().filter(|it| {
-                it.first_byte.is_none_or(|byte| byte == token.text.as_bytes()[0])
+                it.first_byte.is_none_or(|byte| byte == token.term.as_bytes()[0])
                     && it.alternative.scope.contains(attribute.role)
             });
             comparison_units += self.alternatives.len() as u64;
@@ -259,21 +259,29 @@ impl<'a> Matcher<'a> {
         let get_next = || self.tokens.get(index + 1).filter(|next| next.gap != Gap::Hard);
         match pattern {
             Pattern::Term { namespace: Namespace::Words, text: term, is_prefix } => {
-                is_match(token.text, term, *is_prefix)
+                is_match(token.term, term, *is_prefix)
                     .then(|| find_prefix_end(text, token, term, buffer))
             }
             Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
                 let second = &key[key.bytes().position(|byte| byte == b' ')? + 1..];
                 if let Some(number) = second.strip_prefix(CODE_END) {
-                    let next = get_next()?;
-                    return (self.tokens.write_code_pair_key(index, buffer)
-                        && is_match(buffer, key, *is_prefix))
-                    .then(|| find_prefix_end(text, next, number, buffer));
+                    let (next, mut has_key) = (get_next()?, false);
+                    self.tokens.visit_code_pair_keys(index, buffer, |it| {
+                        has_key |= is_match(it, key, *is_prefix)
+                    });
+                    // The key of a whole number stands for all of a mixed number, as its variant does.
+                    return has_key.then(|| {
+                        if *is_prefix {
+                            find_prefix_end(text, next, number, buffer)
+                        } else {
+                            next.end
+                        }
+                    });
                 }
                 let next =
-                    get_next().filter(|it| it.text.bytes().next() == second.bytes().next())?;
+                    get_next().filter(|it| it.term.bytes().next() == second.bytes().next())?;
                 buffer.clear();
-                write_pair_key(token.text, next.text, buffer);
+                write_pair_key(token.term, next.term, buffer);
                 is_match(buffer, key, *is_prefix)
                     .then(|| find_prefix_end(text, next, second, buffer))
             }
@@ -301,7 +309,7 @@ impl<'a> Matcher<'a> {
                     }
                     self.tokens
                         .get(last)
-                        .filter(|token| position == *offset && token.text == word)?;
+                        .filter(|token| position == *offset && token.term == word)?;
                 }
                 self.tokens.get(last).map(|token| token.end)
             }

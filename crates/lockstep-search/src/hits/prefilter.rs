@@ -76,6 +76,8 @@ impl TokenStarts {
     /// that starts with another byte than an ASCII letter or digit needs no slot, as all are admitted.
     fn open_slot<'w>(&mut self, word: &'w str) -> Option<(u64, &'w [u8])> {
         let first = word.bytes().next().filter(u8::is_ascii_alphanumeric)?;
+        // The text `.5` lacks the first byte of its term.
+        self.admits_all |= word == "0" || word.starts_with("0.");
         let slot = self.first_bytes.iter().position(|&byte| byte == first).unwrap_or_else(|| {
             self.first_bytes.push(first);
             self.first_bytes.len() - 1

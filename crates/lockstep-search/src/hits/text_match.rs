@@ -1,6 +1,6 @@
 //! The range of a match in a text, whose normalized form may have another length.
 
-use lockstep_index::analysis::{Token, push_normalized};
+use lockstep_index::analysis::{Token, push_normalized, read_entity};
 
 use crate::query::TermMask;
 
@@ -25,10 +25,12 @@ pub(super) fn find_prefix_end(
     prefix: &str,
     buffer: &mut String,
 ) -> usize {
-    if prefix.len() >= token.text.len() {
+    if prefix.len() >= token.term.len() {
         return token.end;
     }
-    let character_count = prefix.chars().count();
+    // The term of `.5` begins with a zero that the text lacks.
+    let character_count =
+        prefix.chars().count() - usize::from(token.term.as_bytes()[0] != token.text.as_bytes()[0]);
     let is_complete = |normalized: &str| normalized.chars().count() >= character_count;
     token.start + measure_prefix(&text[token.start..token.end], buffer, is_complete)
 }
@@ -41,10 +43,17 @@ pub(super) fn measure_prefix(
     mut is_complete: impl FnMut(&str) -> bool,
 ) -> usize {
     normalized.clear();
-    let mut was_complete = false;
+    let (mut was_complete, mut end) = (false, 0);
     for (offset, character) in text.char_indices() {
         let previous_length = normalized.len();
-        push_normalized(character, normalized);
+        if character == '&'
+            && let Some((length, characters)) = read_entity(text, offset)
+        {
+            characters.chars().for_each(|it| push_normalized(it, normalized));
+            end = offset + length;
+        } else if offset >= end {
+            push_normalized(character, normalized);
+        }
         if normalized.len() > previous_length {
             if was_complete {
                 return offset;

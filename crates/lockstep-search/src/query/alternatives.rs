@@ -5,11 +5,13 @@ use itertools::Itertools;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
     Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
-    is_minor_word, list_plural_forms, normalize_text, write_pair_key, write_title_key,
+    is_minor_word, list_plural_forms, normalize_text, write_code_pair_key, write_pair_key,
+    write_title_key,
 };
 
 use super::MatchKind::*;
 use super::codes::{add_code_spans, add_quoted_part_number};
+use super::unfinished::add_unfinished_tokens;
 use super::{
     Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Query, QueryText, Scope, Term,
     TermKind, TypoCandidate, WordBudget,
@@ -58,6 +60,7 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
             builder.add_phrase(coverage, Verbatim, builder.get_phrase(term));
         }
     }
+    add_unfinished_tokens(text, &mut builder.query);
     builder.add_last_stop_word();
     builder.add_title();
     add_code_spans(text, &mut builder.query);
@@ -158,30 +161,16 @@ impl Builder<'_> {
     fn add_number(&mut self, index: usize) {
         let (term, query) = (self.text.terms[index], &mut self.query);
         let (number, coverage) =
-            (self.text.get_word(term.first_token), Coverage::from_span(index, index));
+            (self.text.get_term(term.first_token), Coverage::from_span(index, index));
         query.number_terms |= coverage.terms;
         query.add_term(coverage, (Verbatim, Scope::All), Namespace::Words, number, false);
         query.add_term(coverage, (Equivalent, Scope::All), Namespace::Variants, number, false);
-        if term.is_prefix {
-            query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Words, number, true);
-            // `5/1` may be the start of `5/16`.
-            let before =
-                self.text.tokens.get(term.first_token).map_or("", |it| &self.text.text[..it.start]);
-            if let Some(previous) = self.text.terms[..index].last()
-                && previous.kind == TermKind::Number
-                && before.ends_with('/')
-            {
-                let start = [self.text.get_word(previous.last_token), "/", number].concat();
-                let coverage = Coverage::from_span(index - 1, index);
-                query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Words, start, true);
-            }
-        }
         // One group of a longer code is not split further.
         let is_alone = term.gap >= Gap::Space
             && self.text.terms.get(index + 1).is_none_or(|next| next.gap >= Gap::Space);
         if is_alone
             && (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
-            && is_integer(number)
+            && is_integer(self.text.get_word(term.first_token))
         {
             for offset in 1..number.len() {
                 let key = create_pair_key(&number[..offset], &number[offset..]);
@@ -200,18 +189,13 @@ impl Builder<'_> {
     fn add_code(&mut self, index: usize) {
         let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
         let (text, mut key) = (self.text, String::new());
-        if !text.tokens.write_code_pair_key(term.first_token, &mut key) {
-            write_pair_key(
-                text.get_word(term.first_token),
-                text.get_word(term.last_token),
-                &mut key,
-            );
-        }
+        write_code_pair_key(
+            text.get_word(term.first_token),
+            text.get_term(term.last_token),
+            &mut key,
+        );
         self.query.number_terms |= coverage.terms;
-        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, &key, false);
-        if term.is_prefix {
-            self.query.add_term(coverage, (NumberPrefix, Scope::All), Namespace::Pairs, key, true);
-        }
+        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, false);
     }
 
     /// Adds the pair of term `index` and the next one. Like the pairs of the index, it skips the minor
@@ -234,14 +218,14 @@ impl Builder<'_> {
         *pairs |= 1 << index;
         let (coverage, key) = (
             Coverage { pairs: 1 << index, ..Coverage::default() },
-            create_pair_key(first.text, second.text),
+            create_pair_key(first.term, second.term),
         );
         let is_prefix = right.is_prefix && right.kind != TermKind::Code;
         self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, is_prefix);
         let next_token = self.text.terms[index + 1].first_token;
         if next_token != right.first_token {
             // The pairs of `HDMI-to-VGA` skip no word.
-            let key = create_pair_key(first.text, self.text.get_word(next_token));
+            let key = create_pair_key(first.term, self.text.get_term(next_token));
             self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, false);
         }
     }
@@ -300,10 +284,10 @@ impl Builder<'_> {
                 {
                     break;
                 }
-                SynonymMap::extend_key(&mut key, token.text);
+                SynonymMap::extend_key(&mut key, token.term);
                 if index >= text.terms[last].last_token {
-                    let stem = &key[..key.len() - token.text.len()];
-                    let keys = list_plural_forms(token.text).map(|form| [stem, &*form].concat());
+                    let stem = &key[..key.len() - token.term.len()];
+                    let keys = list_plural_forms(token.term).map(|form| [stem, &*form].concat());
                     for key in keys.chain([key.clone()]) {
                         let phrases = synonyms.get_alternatives(&key);
                         if !phrases.is_empty() {
@@ -354,7 +338,7 @@ impl Builder<'_> {
             let tokens =
                 text.tokens.iter().enumerate().filter(|(index, _)| !text.is_negated(*index));
             let mut key = String::with_capacity(text.text.len() + 8);
-            write_title_key(tokens.map(|(_, token)| token.text), &mut key);
+            write_title_key(tokens.map(|(_, token)| token.term), &mut key);
             // A title that equals the query has its last stop word. `neighbors` excludes hash collisions.
             let terms = self.query.optional_terms;
             let (pairs, neighbors) = (terms >> 1, terms >> 1);

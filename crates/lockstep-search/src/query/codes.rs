@@ -243,7 +243,7 @@ pub(super) fn add_quoted_part_number(
 ) {
     if !text.options.settings.part_number_attributes.is_empty() {
         let mut key = String::new();
-        let words = phrase.words.iter().map(|(word, _)| word.as_str());
+        let words = std::iter::once(phrase.spelling.as_str());
         canonicalize_code(words.clone(), &mut key);
         let coverage = Coverage { is_truncated: is_code_truncated(words.clone()), ..coverage };
         let term = format!("{key}{CODE_END}");

@@ -9,6 +9,7 @@ mod codes;
 mod parser;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 
 use compact_str::CompactString;
 use lockstep_index::analysis::{
@@ -289,6 +290,10 @@ impl<'a> QueryText<'a> {
     fn get_word(&self, token: usize) -> &str {
         self.tokens.get(token).map_or("", |token| token.text)
     }
+
+    fn get_term(&self, token: usize) -> &str {
+        self.tokens.get(token).map_or("", |token| token.term)
+    }
 }
 
 impl Query {
@@ -317,7 +322,7 @@ impl Query {
     ) {
         let needs_stop_words = tokens.clone().any(|token| token.kind == TokenKind::StopWord);
         if needs_stop_words {
-            self.stop_word_phrase = tokens.clone().map(|token| token.text.to_owned()).collect();
+            self.stop_word_phrase = tokens.clone().map(|token| token.term.to_owned()).collect();
         }
         self.add_phrase(
             Coverage { needs_stop_words, ..coverage },

@@ -77,6 +77,10 @@ fn every_kind_of_match_is_highlighted() {
         ("1/2 in", "Clamp [2 1/2] [in]"),
         ("2 1/2 in", "Clamp [2-1/2] [in]"),
         ("1/2 in", "Reducer 2-1/2 x [1/2] [in]"),
+        ("dn15 valve", "[Valve] [DN 15-1/2]"),
+        ("shim 0.0", "[Shim] [.0]5"),
+        ("kuh", "[K&uuml;h]ler"),
+        ("10uf", "[10&micro;F]"),
         ("2254517", "Tire [225/45 R17]"),
         ("carseat ac", "[Car seat] [A/C]"),
         ("head light", "[Headlight]"),
@@ -174,9 +178,9 @@ fn arbitrary_queries_have_ordered_and_disjoint_matches() {
 
 #[test]
 fn the_prefilter_rejects_no_value_that_has_a_match() {
-    const PIECES: [&str; 24] = [
-        "a", "br", "ake", "Brake", "y", "ies", " ", " ", "-", "\n", ". ", "0", "12", "225", "/",
-        ",", "é", "ß", "×", "½", "车", "<b>", "&amp;", "\"",
+    const PIECES: [&str; 28] = [
+        ".", "µ", "u", "&auml;", "a", "br", "ake", "Brake", "y", "ies", " ", " ", "-", "\n", ". ",
+        "0", "12", "225", "/", ",", "é", "ß", "×", "½", "车", "<b>", "&amp;", "\"",
     ];
     let random = &mut Random::from_key(&[3]);
     let mut generate_text =

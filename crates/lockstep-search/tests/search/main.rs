@@ -24,4 +24,5 @@ mod text_cases;
 mod text_model;
 mod text_model_words;
 mod text_properties;
+mod token_rules;
 mod work_budget;

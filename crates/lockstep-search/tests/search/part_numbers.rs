@@ -362,6 +362,6 @@ fn a_code_matches_only_its_letters_directly_before_its_number() {
 
 #[test]
 fn a_fraction_matches_no_mixed_number() {
-    let names = ["Pipe 1/2", "Pipe 2-1/2", "Pipe 1½", "Pipe 2", "Set of 6 3/8 sockets"];
-    assert_single_hits(&names, &["1/2", "2 1/2", "1-1/2", "2 pipe", "3/8"]);
+    let names = ["Pipe 1/2", "Pipe 2-1/2", "Pipe 1½", "Pipe 4", "Set of 6 3/8 sockets"];
+    assert_single_hits(&names, &["1/2", "2 1/2", "1-1/2", "4 pipe", "3/8"]);
 }

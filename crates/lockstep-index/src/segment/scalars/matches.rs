@@ -62,7 +62,8 @@ pub(crate) fn find_matches<'a>(
 ) -> Vec<ScalarMatch<'a>> {
     let mut matches = Vec::new();
     let is_exact = !is_prefix;
-    let has_matches = |term: &u64| is_exact || iterate_completions(*term).next().is_some();
+    let has_matches =
+        |term: &u64| is_exact || !word.contains('.') && iterate_completions(*term).next().is_some();
     let Some(term) = encode_word(word).filter(has_matches) else { return matches };
     for pair in
         table.fields.iter().merge_join_by(&overlay.layers, |left, right| left.0.cmp(right.0))

@@ -24,10 +24,10 @@ const MIN_PREFIX_DIGITS: usize = 3;
 const FALSE_TERM: u64 = 10_u64.pow(MAX_INTEGER_DIGITS as u32);
 const FIRST_DECIMAL_TERM: u64 = FALSE_TERM + 2;
 
-/// The number of distinct fractions, in which `.5` and `.50` differ, and one for none.
-const FRACTION_COUNT: u64 = 11_111;
+const FRACTION_COUNT: u64 = 10_u64.pow(MAX_DECIMAL_DIGITS as u32);
 
-/// Returns the term of a word such as `12`, `12.99` or `true`. It is below `2^34`.
+/// Returns the term of a word such as `12`, `12.99` or `true`. It is below `2^34`, and equal for
+/// equal numbers.
 #[inline]
 pub(super) fn encode_word(word: &str) -> Option<u64> {
     let bytes = word.as_bytes();
@@ -41,15 +41,14 @@ pub(super) fn encode_word(word: &str) -> Option<u64> {
         ([] | [b'0', _, ..], _) => None,
         (_, []) => Some(value),
         (_, [b'.', fraction @ ..]) if (1..=MAX_DECIMAL_DIGITS).contains(&fraction.len()) => {
-            // Bijective base 10 keeps leading and trailing zeros.
             let append_digit = |index: u64, digit: &u8| {
-                digit.is_ascii_digit().then(|| index * 10 + u64::from(digit - b'0') + 1)
+                digit.is_ascii_digit().then(|| index * 10 + u64::from(digit - b'0'))
             };
-            Some(
-                FIRST_DECIMAL_TERM
-                    + value * FRACTION_COUNT
-                    + fraction.iter().try_fold(0, append_digit)?,
-            )
+            let scale = 10_u64.pow((MAX_DECIMAL_DIGITS - fraction.len()) as u32);
+            Some(match fraction.iter().try_fold(0, append_digit)? {
+                0 => value,
+                index => FIRST_DECIMAL_TERM + value * FRACTION_COUNT + index * scale,
+            })
         }
         _ => None,
     }
@@ -231,8 +230,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn distinct_words_have_distinct_terms() {
-        let words = "0 5 50 999999 false true 0.0 0.00 0.5 0.50 0.05 0.9999 1.0 999999.9999";
+    fn only_equal_values_have_equal_terms() {
+        assert_eq!(["12.00", "0.50"].map(encode_word), ["12", "0.5"].map(encode_word));
+        let words = "0 5 50 999999 false true 0.0001 0.5 0.05 0.9999 1.5 999999.9999";
         let terms = Vec::from_iter(words.split(' ').map(|word| encode_word(word).unwrap()));
         assert!(terms.iter().all_unique() && terms.iter().all(|&term| term < 1 << 34));
         for word in ["", "05", "1000000", "1.", ".5", "1.23456", "1e3", "1.5e3", "5x", "null"] {

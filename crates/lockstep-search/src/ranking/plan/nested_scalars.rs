@@ -10,7 +10,7 @@ use std::collections::HashMap;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole};
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, trim_decimal_zeros};
 use lockstep_index::scalars::{ScalarMatch, ScalarRules};
 use lockstep_index::{
     FlatField, FlatValue, Flattener, IndexView, SegmentView, is_path_within,
@@ -198,7 +198,7 @@ impl<'a> NestedScalarFilter<'a> {
                 FlatValue::Bool(false) => "false",
                 FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => return false,
             };
-            text.strip_prefix(word).is_some_and(|rest| {
+            trim_decimal_zeros(text).strip_prefix(word).is_some_and(|rest| {
                 rest.is_empty() != is_prefix && rest.bytes().all(|byte| byte.is_ascii_digit())
             })
         };

@@ -48,7 +48,7 @@ fn contains_phrase(tokens: &TokenList, phrase: &[String]) -> bool {
     (0..tokens.len()).any(|start| {
         phrase.iter().enumerate().all(|(offset, word)| {
             let token = tokens.get(start + offset);
-            token.is_some_and(|it| it.text == word && (offset == 0 || it.gap != Gap::Hard))
+            token.is_some_and(|it| it.term == word && (offset == 0 || it.gap != Gap::Hard))
         })
     })
 }

@@ -1,0 +1,250 @@
+//! The rules for entities, numbers, units and dictionary words, on generated documents and queries.
+
+use itertools::Itertools;
+use lockstep_bench::workload::Random;
+use serde_json::{Value, json};
+
+use crate::client::get_ids;
+use crate::harness::TestEngine;
+
+fn index_names(settings: Value, names: &[String]) -> TestEngine {
+    let documents = (0..).zip(names).map(|(id, name)| json!({"id": id, "name": name}));
+    let engine =
+        TestEngine::with_index(json!({"searchableAttributes": ["name"]}), documents.collect());
+    engine.update_settings("parts", &settings);
+    engine
+}
+
+/// Returns the id and the name of each hit that has all words, with its matches in brackets.
+fn search_names(engine: &TestEngine, query: &str) -> Vec<(usize, String)> {
+    let body = json!({"q": query, "matchingStrategy": "all", "limit": 1000,
+        "attributesToHighlight": ["name"], "highlightPreTag": "[", "highlightPostTag": "]"});
+    let response = engine.run_search(body).unwrap();
+    let read_hit = |hit: &Value| {
+        (
+            hit["id"].as_u64().unwrap() as usize,
+            hit["_formatted"]["name"].as_str().unwrap().to_owned(),
+        )
+    };
+    response["hits"].as_array().unwrap().iter().map(read_hit).collect()
+}
+
+/// Checks that each start of `query` returns document `id`, with its first word and its number highlighted.
+fn check_typing(engine: &TestEngine, query: &str, id: usize) {
+    for (offset, last) in query.char_indices() {
+        let prefix = &query[..offset + last.len_utf8()];
+        let hit = search_names(engine, prefix).into_iter().find(|hit| hit.0 == id);
+        let name = hit.unwrap_or_else(|| panic!("{prefix:?} misses document {id}")).1;
+        assert!(name.starts_with('['), "{prefix:?}: {name}");
+        let has_number =
+            prefix.starts_with(char::is_alphabetic) && prefix.contains(char::is_numeric);
+        assert!(
+            !has_number || name.contains(" [") || prefix.starts_with('x'),
+            "{prefix:?}: {name}"
+        );
+    }
+}
+
+#[test]
+fn an_entity_is_read_as_its_character() {
+    const ENTITIES: [(&str, &str); 16] = [
+        ("ü", "&uuml;"),
+        ("Ö", "&Ouml;"),
+        ("ß", "&szlig;"),
+        ("é", "&#233;"),
+        ("ж", "&#x436;"),
+        ("\u{AD}", "&shy;"),
+        ("\u{A0}", "&nbsp;"),
+        ("½", "&frac12;"),
+        ("⅜", "&frac38;"),
+        ("µ", "&micro;"),
+        ("Ω", "&Omega;"),
+        ("×", "&times;"),
+        ("–", "&#150;"),
+        ("&", "&amp;"),
+        ("Ø", "&Oslash;"),
+        ("/", "&#47;"),
+    ];
+    const PLAIN: [&str; 10] = ["k", "hler", "Filter", "R", "D", "1", "2", " ", " ", "-"];
+    let mut random = Random::from_key(&[1]);
+    let mut generate_text = |max_length| -> (String, String) {
+        let pieces =
+            (0..=random.sample_below(max_length)).map(|_| match random.sample_percent(40) {
+                true => random.choose_item(&ENTITIES),
+                false => [random.choose_item(&PLAIN); 2].into(),
+            });
+        pieces.unzip()
+    };
+    let (names, escaped_names): (Vec<_>, Vec<_>) = (0..500).map(|_| generate_text(8)).unzip();
+    let decode = |text: String| ENTITIES.iter().fold(text, |text, it| text.replace(it.1, it.0));
+    let mut hit_count = 0;
+    for settings in [
+        json!({}),
+        json!({"dictionary": ["R&D", "1/k"], "separatorTokens": ["#", "x"], "nonSeparatorTokens": ["-"]}),
+        json!({"localizedAttributes": [{"attributePatterns": ["name"], "locales": ["deu"]}]}),
+    ] {
+        let engines = [&names, &escaped_names].map(|names| index_names(settings.clone(), names));
+        for _ in 0..400 {
+            let query = generate_text(3).0;
+            let [expected, actual] = engines.each_ref().map(|engine| search_names(engine, &query));
+            let actual = actual.into_iter().map(|(id, name)| (id, decode(name))).collect_vec();
+            assert_eq!(actual, expected, "{query:?} with {settings}");
+            hit_count += expected.iter().filter(|(_, name)| name.contains('[')).count();
+        }
+    }
+    assert!(hit_count > 5000, "hit_count is {hit_count}");
+}
+
+/// Spells `hundredths` with or without the zeros at its ends.
+fn spell_decimal(hundredths: u64, random: &mut Random) -> String {
+    let text = format!("{}.{:02}", hundredths / 100, hundredths % 100);
+    let text = match random.sample_below(3) {
+        0 => text.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        1 => text + "0",
+        _ => text,
+    };
+    text.strip_prefix("0.")
+        .filter(|_| random.sample_percent(50))
+        .map_or(text.clone(), |it| format!(".{it}"))
+}
+
+#[test]
+fn decimals_match_if_their_values_are_equal() {
+    const VALUES: [u64; 12] = [0, 5, 50, 55, 100, 105, 150, 500, 1000, 1050, 1200, 12000];
+    let mut random = Random::from_key(&[2]);
+    let values = (0..150).map(|_| random.choose_item(&VALUES)).collect_vec();
+    let spellings = values.iter().map(|&value| spell_decimal(value, &mut random)).collect_vec();
+    let names = spellings.iter().map(|it| format!("Shim {it} mm")).collect_vec();
+    let engine = index_names(json!({}), &names);
+    let prices =
+        spellings.iter().zip(0..).map(|(price, id)| match price.parse::<serde_json::Number>() {
+            Ok(number) if id % 2 == 0 => json!({"id": 9000 + id, "price": number}),
+            _ => json!({"id": 9000 + id, "price": price}),
+        });
+    let price_engine = TestEngine::with_index(json!({}), prices.collect());
+    for value in VALUES.repeat(6) {
+        let number = spell_decimal(value, &mut random);
+        let ids = values.iter().positions(|&it| it == value).collect_vec();
+        for (query, format) in [
+            (format!("{number} "), "Shim [N] mm"),
+            (format!("shim {number}mm"), "[Shim] [N] [mm]"),
+            (format!("\"{number} mm\""), "Shim [N mm]"),
+        ] {
+            let expected = ids.iter().map(|&id| (id, format.replace('N', &spellings[id])));
+            assert_eq!(search_names(&engine, &query), expected.collect_vec(), "{query}");
+        }
+        let response = price_engine.run_search(json!({"q": format!("{number} "), "limit": 1000}));
+        let actual = get_ids(&response.unwrap()["hits"]).into_iter().map(|id| id as usize - 9000);
+        assert_eq!(actual.sorted().collect_vec(), ids, "price {number}");
+    }
+    names
+        .iter()
+        .enumerate()
+        .unique_by(|it| it.1)
+        .for_each(|(id, name)| check_typing(&engine, name, id));
+}
+
+#[test]
+fn a_mixed_number_matches_itself_and_its_whole_number() {
+    const FRACTIONS: [&str; 6] = ["", "1/2", "1/4", "3/8", "1/16", "15/32"];
+    let sizes = ["", "1", "2", "15"].into_iter().cartesian_product(FRACTIONS).skip(1).collect_vec();
+    let spell_size = |(whole, fraction): (&str, &str), separator| {
+        [whole, fraction].iter().filter(|part| !part.is_empty()).join(separator)
+    };
+    for separator in ["-", "–", " "] {
+        let names = sizes
+            .iter()
+            .map(|&size| format!("Pipe {} x", spell_size(size, separator)))
+            .collect_vec();
+        let engine = index_names(json!({}), &names);
+        let code_engine =
+            index_names(json!({}), &names.iter().map(|it| it.replace("Pipe", "X")).collect_vec());
+        for (id, &size) in sizes.iter().enumerate() {
+            // With a space, the two parts may be separate numbers.
+            let has_fraction = |fraction| separator == " " && size == ("", fraction);
+            let expected = (sizes.iter())
+                .positions(|&it| it == size || size == (it.0, "") || has_fraction(it.1))
+                .collect_vec();
+            for number in ["-", " "].map(|it| spell_size(size, it)) {
+                let hits = search_names(&engine, &format!("pipe {number} x"));
+                assert_eq!(hits[0].0, id, "{number}");
+                assert_eq!(
+                    hits.iter().map(|hit| hit.0).sorted().collect_vec(),
+                    expected,
+                    "{number}"
+                );
+                assert!(
+                    hits.iter().all(|hit| hit.1.matches('[').count() == 3),
+                    "{number}: {hits:?}"
+                );
+                check_typing(&engine, &format!("Pipe {number} x"), id);
+                // Letters and the number that they touch are one term.
+                check_typing(&code_engine, &format!("x{number}"), id);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_spellings_of_a_unit_match_each_other() {
+    const UNITS: [&[&str]; 7] = [
+        &["uF", "\u{B5}F", "\u{3BC}F", "&micro;F", "&mu;f", "\u{39C}F", "㎌"],
+        &["F"],
+        &["um", "\u{B5}m", "㎛"],
+        &["mm", "㎜"],
+        &["ohm", "Ohms", "\u{3A9}", "\u{2126}", "ω", "&Omega;"],
+        &["kOhm", "k\u{3A9}", "㏀"],
+        &["°C", "℃", "&deg;C"],
+    ];
+    let units =
+        UNITS.iter().enumerate().flat_map(|(number, it)| it.iter().map(move |it| (number, it)));
+    let (numbers, names): (Vec<_>, Vec<_>) = (units.cartesian_product(["", " "]))
+        .map(|((number, unit), space)| (number, format!("Part 47{space}{unit}")))
+        .unzip();
+    let engine = index_names(json!({"typoTolerance": {"enabled": false}}), &names);
+    for (name, number) in names.iter().zip(&numbers) {
+        let hits = search_names(&engine, &format!("{name} "));
+        let expected = numbers.iter().positions(|it| it == number).collect_vec();
+        assert_eq!(hits.iter().map(|hit| hit.0).sorted().collect_vec(), expected, "{name}");
+        assert!(hits.iter().all(|hit| hit.1.ends_with(']')), "{name}: {hits:?}");
+    }
+}
+
+#[test]
+fn a_dictionary_word_matches_in_any_case_and_number_and_while_it_is_typed() {
+    const WORDS: [[&str; 2]; 7] = [
+        ["O-ring", "O-rings"],
+        ["T-battery", "T-batteries"],
+        ["J-box", "J-boxes"],
+        ["4x4", "4x4s"],
+        ["Öl-Filter", "Öl-Filters"],
+        ["slip on muffler", "slip on mufflers"],
+        ["A/C-unit", "A/C-units"],
+    ];
+    let mut random = Random::from_key(&[3]);
+    for _ in 0..4 {
+        let mut spell_word = |number: usize| {
+            let (word, percent) =
+                (random.choose_item(&WORDS[number]), random.choose_item(&[0, 50, 100]));
+            let change_case = |it: char| match random.sample_percent(percent) {
+                true => it.to_uppercase().to_string(),
+                false => it.to_lowercase().to_string(),
+            };
+            String::from_iter(word.chars().map(change_case))
+        };
+        let dictionary = (0..WORDS.len()).map(&mut spell_word).collect_vec();
+        let words = (0..WORDS.len() * 4).map(|id| spell_word(id % WORDS.len())).collect_vec();
+        let mut names = words.iter().map(|word| format!("{word} kit")).collect_vec();
+        // These have the parts of dictionary words, in another order or inside other words.
+        names.extend(["ring O kit", "box J kit", "NEO-RING kit", "14x40 kit"].map(String::from));
+        let engine = index_names(json!({"dictionary": dictionary}), &names);
+        for (id, word) in words.iter().enumerate() {
+            let query = format!("{} kit", spell_word(id % WORDS.len()));
+            let ids = (id % WORDS.len()..words.len()).step_by(WORDS.len());
+            let expected = ids.map(|id| (id, format!("[{}] [kit]", words[id]))).collect_vec();
+            let actual = search_names(&engine, &query).into_iter().sorted().collect_vec();
+            assert_eq!(actual, expected, "{query} with {dictionary:?}");
+            check_typing(&engine, &word.to_lowercase(), id);
+        }
+    }
+}
