@@ -255,21 +255,26 @@ mod tests {
         assert!(socket.get_arrival_time() >= responded_at);
     }
 
-    /// A known issue. The kernel has the times of the connection and of its last byte only.
+    /// The kernel has the times of the connection and of its last byte only, which are equal in both
+    /// histories. So the write counts as early in both, and can be refused but reverts nothing.
     #[test]
-    #[should_panic(expected = "the write may have arrived before it was sent")]
-    fn a_pipelined_write_has_not_arrived_while_its_connection_idles_in_the_listen_backlog() {
-        const IDLE_DURATION: Duration = Duration::from_secs(2);
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        std::thread::sleep(IDLE_DURATION);
-        let min_time = Instant::now() - 2 * MAX_TICK_DURATION;
-        client.write_all(b"DELETE / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n").unwrap();
-        let (server, _) = listener.accept().unwrap();
-        server.peek(&mut [0]).unwrap();
-        // A stall of this thread within one call makes its result later.
-        let start = (0..3).filter_map(|_| find_backlog_start(server.as_raw_fd())).min().unwrap();
-        assert!(start >= min_time, "the write may have arrived before it was sent");
+    fn a_write_before_a_pipelined_request_may_be_as_old_as_its_connection_in_the_backlog() {
+        const IDLE_DURATION: Duration = Duration::from_secs(1);
+        let requests = b"DELETE / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\n";
+        for early_bytes in [0, 21] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let min_time = Instant::now() - 2 * MAX_TICK_DURATION;
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(&requests[..early_bytes]).unwrap();
+            let max_time = Instant::now() + 2 * MAX_TICK_DURATION;
+            std::thread::sleep(IDLE_DURATION);
+            client.write_all(&requests[early_bytes..]).unwrap();
+            let (server, _) = listener.accept().unwrap();
+            server.peek(&mut [0]).unwrap();
+            // A stall of this thread within one call makes its result later.
+            let starts = (0..3).filter_map(|_| find_backlog_start(server.as_raw_fd()));
+            assert!((min_time..max_time).contains(&starts.min().unwrap()), "{early_bytes} bytes");
+        }
     }
 
     #[test]

@@ -177,13 +177,6 @@ mod tests {
         assert!(!is_end_noticed_without_free_memory(256));
     }
 
-    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
-    #[tokio::test]
-    #[should_panic(expected = "the last byte is unnoticed")]
-    async fn the_end_of_a_chunked_body_above_1_mib_is_noticed_without_free_memory() {
-        assert!(is_end_noticed_without_free_memory(17), "the last byte is unnoticed");
-    }
-
     /// `chunk_count` chunks of 64 KiB follow one that exhausts the memory budget.
     fn is_end_noticed_without_free_memory(chunk_count: usize) -> bool {
         read_sized_chunks_ahead(chunk_count + 1, 64 << 10, 64 << 10).0
@@ -224,11 +217,38 @@ mod tests {
         assert!(is_noticed && reserved_bytes < 50 << 20, "{reserved_bytes} bytes are reserved");
     }
 
-    /// A known issue. The last chunk fits in the socket's buffer, so the write has arrived.
+    /// No bounded buffer reaches the end of every body. Such a write takes its position late, and its
+    /// true arrival time has it refused if a conflicting write has passed it.
+    #[cfg(target_os = "linux")]
     #[tokio::test]
-    #[should_panic(expected = "the last byte is unnoticed")]
-    async fn the_end_of_a_chunked_body_above_half_of_the_memory_budget_is_noticed() {
-        assert!(read_chunks_ahead(129, 1 << 30).0, "the last byte is unnoticed");
+    async fn a_last_byte_beyond_the_buffer_keeps_its_arrival_time() {
+        use std::io::Write;
+        use std::os::fd::AsRawFd;
+        use std::time::Duration;
+
+        const READ_DELAY: Duration = Duration::from_secs(1);
+        for (chunk_count, chunk_bytes, limit_bytes) in
+            [(18, 64 << 10, 64 << 10), (129, 4 << 20, 1 << 30)]
+        {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (server, _) = listener.accept().unwrap();
+            let socket = ClientSocket::new(server.as_raw_fd());
+            client.write_all(b"0\r\n\r\n").unwrap();
+            let sent_at = Instant::now();
+            let chunk = Bytes::from(vec![b' '; chunk_bytes]);
+            let frames = (0..chunk_count).map(move |_| Ok(Frame::data(chunk.clone())));
+            let ((last_byte_time, time), (sender, chunks)) =
+                (watch::channel(None), mpsc::unbounded());
+            let memory_budget = MemoryBudget::new(limit_bytes);
+            let read_ahead = ReadAhead { socket, memory_budget, last_byte_time };
+            let body = StreamBody::new(futures::stream::iter(frames));
+            tokio::spawn(read_ahead.receive_chunks(body, sender));
+            tokio::time::sleep(READ_DELAY).await;
+            assert_eq!(*time.borrow(), None, "the buffer has exceeded its limit");
+            assert_eq!(chunks.count().await, chunk_count);
+            assert!(time.borrow().unwrap() < sent_at + READ_DELAY / 2, "the write is postdated");
+        }
     }
 
     fn assert_end_is_noticed(chunk_count: usize) {
