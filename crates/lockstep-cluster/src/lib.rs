@@ -3,6 +3,7 @@
 //! [`Node`] is the entry point. The crate reaches the clock, the network, the disk and randomness
 //! only through [`lockstep_runtime::Runtime`], so it runs unchanged in the seeded simulator.
 
+mod admission;
 mod apply;
 mod background_tasks;
 pub mod backup;
@@ -29,6 +30,7 @@ mod snapshot;
 mod status;
 mod write;
 
+pub use admission::{AdmissionStatus, WriteAdmission, WriteHead, WritePermit};
 pub use components::ReplicaComponents;
 pub use config::{ClusterConfig, RaftConfig};
 pub use consensus::StartError;

@@ -11,6 +11,7 @@ use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use crate::ClusterConfig;
+use crate::admission::WriteAdmission;
 use crate::background_tasks::BackgroundTasks;
 use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
@@ -26,6 +27,7 @@ use crate::write::{self, HeldTask, TaskRequest, Writer};
 pub struct Node {
     context: Arc<NodeContext>,
     writer: Arc<Writer>,
+    write_admission: Arc<WriteAdmission>,
     membership: Membership,
     backups: Arc<BackupSource>,
     background_tasks: BackgroundTasks,
@@ -86,12 +88,20 @@ impl Node {
         let background_tasks = BackgroundTasks::default();
         register_read_barrier_service(&context);
         let writer = write::start_writer(&context, &background_tasks);
+        let write_admission = WriteAdmission::start(context.consensus.clone());
         let membership = Membership::start(&context, &background_tasks);
         let backups = BackupSource::start(&writer, &background_tasks);
         background_tasks.spawn_task(context.consensus.clone().run());
         background_tasks.spawn_with(&context, async |node| follow_membership(&node).await);
         background_tasks.spawn_with(&context, async |node| limit_apply_history(&node).await);
-        Ok(Arc::new(Self { context, writer, membership, backups, background_tasks }))
+        Ok(Arc::new(Self {
+            context,
+            writer,
+            write_admission,
+            membership,
+            backups,
+            background_tasks,
+        }))
     }
 
     pub fn config(&self) -> &ClusterConfig {
@@ -112,6 +122,11 @@ impl Node {
 
     pub fn backups(&self) -> &BackupSource {
         &self.backups
+    }
+
+    /// A client's write needs its permit before [`Self::submit_task`].
+    pub fn write_admission(&self) -> &Arc<WriteAdmission> {
+        &self.write_admission
     }
 
     pub fn payloads(&self) -> &PayloadStore {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
-use lockstep_cluster::{ClientState, TaskRequest};
+use lockstep_cluster::{ClientState, TaskRequest, WritePermit};
 use lockstep_index::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
@@ -55,9 +55,10 @@ pub(crate) struct TaskSummary {
 struct PendingWrite {
     task: TaskRequest,
     arrived_at: Instant,
+    permit: Option<WritePermit>,
 }
 
-fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<PendingWrite> {
+fn build_pending_write(request: &mut Request, task: TaskRequest) -> ApiResult<PendingWrite> {
     let custom_metadata = request.query.parse_with(
         "customMetadata",
         ErrorCode::InvalidIndexCustomMetadata,
@@ -67,18 +68,7 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
                 .ok_or(format!("the limit is {MAX_CUSTOM_METADATA_BYTES} bytes"))
         },
     )?;
-    let idempotency_key =
-        match request.head.headers.get("idempotency-key").map(|key| str::from_utf8(key.as_bytes()))
-        {
-            None => None,
-            Some(Ok(key)) if !key.is_empty() => Some(key.to_owned()),
-            Some(_) => {
-                return Err(api_error!(
-                    ErrorCode::BadRequest,
-                    "Invalid header `Idempotency-Key`: expected non-empty UTF-8 text"
-                ));
-            }
-        };
+    let idempotency_key = request.get_idempotency_key()?.map(str::to_owned);
     let socket = request.get_client_socket();
     let declared_bytes = request.body.declared_bytes();
     let client = ClientState {
@@ -104,7 +94,7 @@ fn build_pending_write(request: &Request, task: TaskRequest) -> ApiResult<Pendin
         ..task
     };
     let arrived_at = socket.map_or_else(Instant::now, |socket| socket.get_wait_start_time());
-    Ok(PendingWrite { task, arrived_at })
+    Ok(PendingWrite { task, arrived_at, permit: request.write_permit.take() })
 }
 
 /// Serializes `details` in at most `max_bytes` (I1). The largest fields go first: a string is
@@ -145,7 +135,7 @@ impl Drop for DisconnectGuard {
 fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     api: &Api,
     success_status: StatusCode,
-    PendingWrite { mut task, arrived_at }: PendingWrite,
+    PendingWrite { mut task, arrived_at, permit }: PendingWrite,
     payload: Option<BoxStream<'static, ApiResult<Bytes>>>,
     build_details: D,
 ) -> impl Future<Output = ApiResult> + use<D> {
@@ -157,7 +147,11 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
     let disconnect_guard = DisconnectGuard(task.client.is_disconnected.clone());
     let submission = api.call_node(move |node| async move {
         task.client.request_age = arrived_at.elapsed();
-        node.submit_task(task, payload, build_details_json).await
+        let result = node.submit_task(task, payload, build_details_json).await;
+        if let Some(permit) = permit {
+            permit.finish_write(result.is_ok());
+        }
+        result
     });
     async move {
         let _guard = disconnect_guard;

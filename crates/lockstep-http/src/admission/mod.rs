@@ -12,6 +12,7 @@ mod queue;
 #[cfg(test)]
 mod tests;
 mod usage;
+pub(crate) mod writes;
 
 use std::io;
 use std::ops::Range;

@@ -17,6 +17,7 @@ use lockstep_types::{ApiError, ErrorCode};
 pub(crate) use self::forwarded::register_forwarded_read_handler;
 use self::router::match_route;
 use crate::Api;
+use crate::admission::writes::admit_write;
 use crate::auth::{Action, redact_error, redact_tasks};
 use crate::compression::{Encoding, compress_response};
 use crate::connections::ConnectionState;
@@ -227,6 +228,9 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     request.validate_head()?;
     if has_unexpected_body {
         request.body.expect_empty().boxed().await?;
+    }
+    if route.registers_task {
+        admit_write(api, request).boxed().await?;
     }
     if route.action == Some(Action::ClusterUpdate) && changes_cluster(route) {
         confirm_key(api, request).boxed().await?;

@@ -186,6 +186,29 @@ impl BodyReader {
         self.is_finished
     }
 
+    /// Receives a small body, which later reads return. Returns `false` for a larger one.
+    pub(crate) async fn prefetch_small_body(&mut self) -> ApiResult<bool> {
+        if self.is_finished || self.declared_bytes > MAX_SMALL_BODY_BYTES {
+            return Ok(self.is_finished);
+        }
+        let mut prefix = Vec::new();
+        while prefix.len() as u64 <= MAX_SMALL_BODY_BYTES
+            && let Some(chunk) = self.receive_chunk().await?
+        {
+            prefix.extend_from_slice(&chunk);
+        }
+        let is_small = prefix.len() as u64 <= MAX_SMALL_BODY_BYTES;
+        let rest = std::mem::replace(&mut self.chunks, futures::stream::empty().boxed());
+        let prefix = futures::stream::iter((!prefix.is_empty()).then(|| Ok(prefix.into())));
+        self.chunks = if is_small { prefix.boxed() } else { prefix.chain(rest).boxed() };
+        Ok(is_small)
+    }
+
+    /// Records that a prefetched body will not be read.
+    pub(crate) fn mark_finished(&mut self) {
+        self.is_finished = true;
+    }
+
     /// Returns the next chunk of a body that must hold 1 to `max_bytes` bytes.
     pub(crate) async fn read_chunk(&mut self, max_bytes: u64) -> ApiResult<Option<Bytes>> {
         self.check_limits(self.declared_bytes, max_bytes)?;

@@ -8,6 +8,7 @@ mod route;
 use std::sync::Arc;
 
 use hyper::http::request::Parts;
+use lockstep_cluster::WritePermit;
 use lockstep_parameters::{FromParameter, parse_body};
 use lockstep_types::{ErrorCode, WorkContext};
 
@@ -43,6 +44,8 @@ pub(crate) struct Request {
     pub has_passed_key_barrier: bool,
     /// Set by [`Self::authorize`].
     pub has_exclusions: bool,
+    /// Set for an admitted write with a small body, until it is submitted.
+    pub write_permit: Option<WritePermit>,
     busy_guard: Option<BusyGuard>,
     usage_guard: Option<UsageGuard>,
 }
@@ -62,6 +65,7 @@ impl Request {
             connection: None,
             has_passed_key_barrier: false,
             has_exclusions: false,
+            write_permit: None,
             busy_guard: None,
             usage_guard: None,
         }
@@ -73,6 +77,17 @@ impl Request {
 
     pub(crate) fn get_client_socket(&self) -> Option<ClientSocket> {
         self.connection.as_ref().map(|connection| *connection.client_socket.lock())
+    }
+
+    pub(crate) fn get_idempotency_key(&self) -> ApiResult<Option<&str>> {
+        let Some(header) = self.head.headers.get("idempotency-key") else { return Ok(None) };
+        match str::from_utf8(header.as_bytes()) {
+            Ok(key) if !key.is_empty() => Ok(Some(key)),
+            _ => Err(api_error!(
+                ErrorCode::BadRequest,
+                "Invalid header `Idempotency-Key`: expected non-empty UTF-8 text"
+            )),
+        }
     }
 
     /// Checks the credential, and counts the request toward its key's share of the connections.

@@ -15,6 +15,7 @@ use super::{SeededRandom, SimulatedDisk};
 
 /// The longest delay of a message, and of the error that reports its loss.
 const MAX_DELAY_MILLIS: u64 = 2500;
+const STORE_SERVICE: &[u8] = b"payload.store";
 
 type Responder = oneshot::Sender<Result<Bytes, NetworkError>>;
 
@@ -51,6 +52,10 @@ pub struct Router {
     pub link_delays: BTreeMap<(usize, usize), Duration>,
     /// The probability that a link loses a message, in addition to `conditions`.
     pub link_losses: BTreeMap<(usize, usize), f64>,
+    /// A host serves the requests to store a payload one at a time, and takes this long for each.
+    pub store_duration: Duration,
+    /// When each host has served those that are in flight.
+    stores_end_at: BTreeMap<usize, Duration>,
     pub message_count: u64,
     random: SeededRandom,
     max_latency_millis: u64,
@@ -68,6 +73,8 @@ impl Router {
             blocked_listeners: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             link_losses: BTreeMap::new(),
+            store_duration: Duration::ZERO,
+            stores_end_at: BTreeMap::new(),
             message_count: 0,
             max_latency_millis: random.choose_item(&[1, 6, 15]),
             random,
@@ -118,7 +125,15 @@ impl Router {
     fn enqueue_message(&mut self, link: (usize, usize), is_delayed: bool, message: Message) {
         let link_delay = self.link_delays.get(&link).copied().unwrap_or_default();
         let max_millis = if is_delayed { MAX_DELAY_MILLIS } else { self.max_latency_millis };
-        let arrival_time = self.now + link_delay + self.random.sample_millis(0..max_millis + 1);
+        let mut arrival_time = self.now + link_delay + self.random.sample_millis(0..max_millis + 1);
+        if let Message::Request { body, .. } = &message
+            && !self.store_duration.is_zero()
+            && body.windows(STORE_SERVICE.len()).any(|bytes| bytes == STORE_SERVICE)
+        {
+            let end_time = self.stores_end_at.entry(link.1).or_default();
+            *end_time = self.now.max(*end_time) + self.store_duration;
+            arrival_time += *end_time - self.now;
+        }
         self.message_count += 1;
         self.messages.insert((link.1, arrival_time, self.message_count), message);
     }

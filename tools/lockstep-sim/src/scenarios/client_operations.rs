@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use lockstep_cluster::read::ReadOptions;
 use lockstep_cluster::replica::MemberCondition;
-use lockstep_cluster::{HeldTask, TaskRequest};
+use lockstep_cluster::{HeldTask, Node, TaskRequest, WriteHead};
 use lockstep_tasks::{TaskOperation, TaskSummary};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 
@@ -25,6 +25,27 @@ pub(super) type Response = Arc<OnceLock<Result<TaskSummary, ErrorCode>>>;
 
 pub(super) fn create_request() -> TaskRequest {
     TaskRequest::new(create_document_write(VALID_INDEX))
+}
+
+/// Submits a write as the HTTP layer does.
+pub(super) async fn submit_admitted_write(
+    node: &Node,
+    request: TaskRequest,
+    body: Option<BoxStream<'static, Result<Bytes, ApiError>>>,
+) -> Result<TaskSummary, ApiError> {
+    let index_uid = match &request.operation {
+        TaskOperation::Index(operation) => operation.index_uid(),
+        _ => None,
+    };
+    let head = WriteHead {
+        index_uid: index_uid.unwrap_or_default(),
+        idempotency_key: request.idempotency_key.as_deref(),
+        authorizing_key_uid: request.authorizing_key_uid.as_deref(),
+    };
+    let permit = node.write_admission().admit_write(head).await?;
+    let result = node.submit_task(request, body, || None).await;
+    permit.finish_write(result.is_ok());
+    result
 }
 
 impl Simulation {
@@ -75,7 +96,7 @@ impl Simulation {
         let response = Response::default();
         let slot = response.clone();
         self.hosts[index].spawn_operation(|node| async move {
-            let result = node.submit_task(request, Some(body), || None).await;
+            let result = submit_admitted_write(&node, request, Some(body)).await;
             drop(slot.set(result.map_err(|error| error.code)));
         });
         response

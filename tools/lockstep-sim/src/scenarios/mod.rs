@@ -15,6 +15,7 @@ mod index_faults;
 mod latency;
 mod membership;
 mod new_cluster;
+mod overload;
 mod payload_fetch;
 mod peer_keys;
 mod preparations;

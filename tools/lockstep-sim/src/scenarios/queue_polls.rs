@@ -204,9 +204,7 @@ fn full_queue_refuses_no_retry_of_a_reserved_write() {
     });
 }
 
-/// A known issue. Each of these writes is copied to every member and calls the leader.
 #[test]
-#[should_panic(expected = "each refusal takes several messages")]
 fn message_rate_does_not_grow_with_the_refusals_of_staged_writes() {
     run_scenario(|simulation, leader, followers| {
         let _held = simulation.hold_deletion(leader);

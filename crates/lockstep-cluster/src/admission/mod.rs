@@ -1,0 +1,121 @@
+//! Refuses the writes that exceed the cluster's capacity, on the node that receives them and before
+//! their bodies are parsed or staged.
+
+mod limit;
+
+use std::sync::Arc;
+
+use lockstep_tasks::{MAX_QUEUED_WRITE_COUNT, TaskState};
+use lockstep_types::{ApiError, ErrorCode};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::limit::{Ticket, WriteLimit};
+use crate::consensus::Consensus;
+
+/// What is known about a write before its body.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteHead<'a> {
+    /// Empty if the request's path names no index.
+    pub index_uid: &'a str,
+    /// The `Idempotency-Key` header.
+    pub idempotency_key: Option<&'a str>,
+    /// As in [`crate::TaskRequest`].
+    pub authorizing_key_uid: Option<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionStatus {
+    pub pending_count: usize,
+    /// `None` without an overload.
+    pub limit: Option<usize>,
+    pub refusal_count: u64,
+}
+
+struct State {
+    limit: WriteLimit,
+    /// The term of the last finished write.
+    term: u64,
+    refusal_count: u64,
+}
+
+pub struct WriteAdmission {
+    consensus: Consensus,
+    state: Mutex<State>,
+}
+
+/// Counts a write as pending until it is dropped.
+pub struct WritePermit {
+    admission: Arc<WriteAdmission>,
+    ticket: Ticket,
+    /// `None` if the node knew no leader.
+    term: Option<u64>,
+}
+
+impl WriteAdmission {
+    pub(crate) fn start(consensus: Consensus) -> Arc<Self> {
+        let state = State { limit: WriteLimit::new(Instant::now()), term: 0, refusal_count: 0 };
+        Arc::new(Self { consensus, state: state.into() })
+    }
+
+    pub fn get_status(&self) -> AdmissionStatus {
+        let State { limit, refusal_count, .. } = &*self.state.lock();
+        let pending_count = limit.count_pending_writes();
+        AdmissionStatus { pending_count, limit: limit.get_limit(), refusal_count: *refusal_count }
+    }
+
+    /// Fails with `too_many_requests` if the write exceeds the capacity.
+    pub async fn admit_write(
+        self: &Arc<Self>,
+        head: WriteHead<'_>,
+    ) -> Result<WritePermit, ApiError> {
+        // Only the leader can tell whether a request with a key repeats an earlier one.
+        if let Some(cause) = self.find_overload(head.index_uid)
+            && head.idempotency_key.is_none()
+        {
+            self.state.lock().refusal_count += 1;
+            let message = format!("The write was not registered: {cause}. Retry later.");
+            return Err(ApiError::new(ErrorCode::TooManyRequests, message));
+        }
+        let ticket = self.state.lock().limit.add_write(head.index_uid, Instant::now());
+        Ok(WritePermit { admission: self.clone(), ticket, term: self.get_leader_term() })
+    }
+
+    fn find_overload(&self, index_uid: &str) -> Option<&'static str> {
+        if self.state.lock().limit.is_exceeded(index_uid) {
+            return Some("writes arrive faster than the cluster registers them");
+        }
+        let is_full = self.consensus.read_state(|state| is_queue_full(state, index_uid));
+        is_full.then_some("the write queue is full, and has writes to this index")
+    }
+
+    fn get_leader_term(&self) -> Option<u64> {
+        let view = self.consensus.get_view();
+        view.leader_id.map(|_| view.term)
+    }
+}
+
+fn is_queue_full(state: &TaskState, index_uid: &str) -> bool {
+    state.queued_writes().len() >= MAX_QUEUED_WRITE_COUNT
+        && state.queued_writes().flat_map(|write| &write.index_uids).any(|uid| uid == index_uid)
+}
+
+impl WritePermit {
+    /// Ends the write, whose latency counts unless it includes an election.
+    pub fn finish_write(self, is_registered: bool) {
+        let Some(term) = self.term.filter(|_| self.term == self.admission.get_leader_term()) else {
+            return;
+        };
+        let state = &mut *self.admission.state.lock();
+        if std::mem::replace(&mut state.term, term) != term {
+            state.limit.reset_idle_latency();
+        }
+        state.limit.record_finish(&self.ticket, is_registered, Instant::now());
+    }
+}
+
+impl Drop for WritePermit {
+    fn drop(&mut self) {
+        self.admission.state.lock().limit.remove_write(&self.ticket);
+    }
+}
