@@ -118,8 +118,11 @@ pub struct RaftConfig {
     /// Timeout of one Raft message.
     pub call_timeout: Duration,
     /// After this long without a quorum that tolerates a minority of rolled-back disks, a quorum
-    /// that tolerates one is enough: a majority plus one voter.
-    pub single_rollback_timeout: Duration,
+    /// that tolerates one is enough: a majority plus one voter. Writes then resume without an
+    /// operator after a power loss that one of five machines does not survive. It is off by default,
+    /// because two old images and an unreachable voter then lose acknowledged tasks. Set it where no
+    /// two disks are ever restored from images at once (`journal/unverified-quorum-timeout.md`).
+    pub unverified_quorum_timeout: Option<Duration>,
     /// Period at which the task state is synced. The log covers the entries in between.
     pub state_sync_interval: Duration,
     /// Size of one message of a Raft snapshot.
@@ -138,7 +141,7 @@ impl Default for RaftConfig {
             election_timeout: Duration::from_millis(650),
             slow_leader_round_trip: Duration::from_millis(15),
             call_timeout: Duration::from_secs(2),
-            single_rollback_timeout: Duration::from_secs(10),
+            unverified_quorum_timeout: None,
             state_sync_interval: Duration::from_secs(1),
             snapshot_chunk_bytes: 1 << 20,
             store_cache_bytes: 4 << 20,

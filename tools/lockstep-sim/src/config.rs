@@ -18,9 +18,6 @@ pub const PAYLOAD_DIRECTORY: &str = "/data/payloads/";
 pub const PAYLOAD_JOURNAL_PATH: &str = "/data/payloads.journal";
 pub const INDEX_DIRECTORY: &str = "/data/indexes";
 
-/// Outlasts a run, so that every quorum tolerates a minority of rolled-back disks.
-pub const STRICT_QUORUM_TIMEOUT: Duration = Duration::from_secs(3600);
-
 /// A host's name is also its address.
 pub fn format_host_name(host_index: usize) -> String {
     format!("n{host_index}")
@@ -40,8 +37,7 @@ pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
         raft: RaftConfig {
             leader_lease,
             election_timeout: leader_lease + choose_millis(&[50, 400, 400]),
-            single_rollback_timeout: random
-                .choose_item(&[Duration::from_secs(1), STRICT_QUORUM_TIMEOUT]),
+            unverified_quorum_timeout: random.choose_item(&[Some(Duration::from_secs(1)), None]),
             state_sync_interval: choose_millis(&[300, 3000]),
             snapshot_chunk_bytes: random.choose_item(&[2 << 10, 1 << 20]),
             store_cache_bytes: 256 << 10,

@@ -14,7 +14,7 @@ use strum::VariantArray;
 use crate::checker::has_recovered;
 use crate::config::{
     INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, RUNTIME_DIRECTORY,
-    STRICT_QUORUM_TIMEOUT, TASK_DIRECTORY, create_peers, format_host_name,
+    TASK_DIRECTORY, create_peers, format_host_name,
 };
 use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
@@ -335,7 +335,7 @@ impl FaultInjector {
     /// A run whose nodes fall back to a majority plus one voter has one rolled-back disk at a time.
     fn admit_rollback(&mut self, config: &ClusterConfig, index: usize) -> Option<()> {
         let is_alone = self.rolled_back_indexes.iter().all(|other| *other == index);
-        (is_alone || config.raft.single_rollback_timeout == STRICT_QUORUM_TIMEOUT)
+        (is_alone || config.raft.unverified_quorum_timeout.is_none())
             .then(|| _ = self.rolled_back_indexes.insert(index))
     }
 

@@ -11,6 +11,7 @@ use tokio::sync::{SetOnce, watch};
 use super::ClusterView;
 use super::quorum::QuorumTracker;
 use super::storage::{Raft, Stores};
+use super::types::LogId;
 use super::view_publisher::ViewPublisher;
 use crate::ClusterConfig;
 
@@ -64,6 +65,18 @@ impl Context {
     /// Whether this node may become the leader.
     pub fn may_campaign(&self) -> bool {
         self.stores.get_error().is_none() && !self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    /// Stops Raft for good, because the leader of `leader_term` lacks the entry `applied`.
+    pub fn report_fork(&self, applied: LogId, leader_term: u64) {
+        let explanation = format!(
+            "the history has forked: this node applied entry {} of term {}, which the leader of \
+             term {leader_term} lacks",
+            applied.index, applied.leader_id.term
+        );
+        if self.fork.set(explanation.clone()).is_ok() {
+            tracing::error!("{explanation}");
+        }
     }
 
     pub fn get_membership_blocker(&self) -> Option<String> {

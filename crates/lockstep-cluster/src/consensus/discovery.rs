@@ -1,6 +1,6 @@
 //! The service by which a node describes itself, even before it belongs to a cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +74,8 @@ pub(super) struct DiscoveryState {
     pub is_entering_cluster: bool,
     /// Lets a node with an empty or old disk find a cluster whose known members are all gone.
     pub leader_address: Option<String>,
+    /// By a member's name, the last node that has called under that name with an unknown id.
+    pub replacement_addresses: BTreeMap<String, String>,
 }
 
 pub(super) struct Discovery {
@@ -123,6 +125,20 @@ impl Discovery {
         }
     }
 
+    /// Dials each member that is not among `peers` at the address of its empty replacement, if that
+    /// is. The replacement then answers for the lost id in elections.
+    pub fn learn_replacements(&self, peers: &BTreeMap<String, NodeDescription>) {
+        let view = self.context.get_view();
+        for peer in peers.values().filter(|peer| !view.members.contains_key(&peer.view.node_id)) {
+            let is_silent = |id: &NodeId| peers.values().all(|peer| peer.view.node_id != *id);
+            for id in view.find_member_ids(&peer.member.name).into_iter().filter(is_silent) {
+                if id != view.node_id && peer.last_log_id.is_none() {
+                    self.context.views.learn_address(id, &peer.member.address);
+                }
+            }
+        }
+    }
+
     fn describe_self(&self, request: DescribeNode) -> NodeDescription {
         let sender_record = request.sender_record.as_ref();
         self.learn_address(request.sender_id, &request.sender_address, sender_record);
@@ -130,6 +146,12 @@ impl Discovery {
         let cluster_id = self.context.endpoint.get_cluster_id();
         if cluster_id.is_none() && request.sender_name == self.context.config.get_founder_name() {
             discovery.confirmed_founder_ids.insert(request.sender_id);
+        }
+        let view = self.context.get_view();
+        let member_ids = view.find_member_ids(&request.sender_name);
+        if !member_ids.is_empty() && !member_ids.contains(&request.sender_id) {
+            let address = request.sender_address.clone();
+            discovery.replacement_addresses.insert(request.sender_name, address);
         }
         // A node that is about to found a cluster must not be drawn into one that it does not list.
         let is_joining = cluster_id.is_some() || !self.context.config.join_addresses.is_empty();
@@ -139,7 +161,7 @@ impl Discovery {
         let identity = self.context.stores.log.get_identity();
         NodeDescription {
             member: Member::from_config(&self.context.config),
-            view: self.context.get_view(),
+            view,
             may_campaign: self.context.may_campaign() && self.context.get_raft().is_some(),
             is_verified: self.context.stores.log.is_verified(),
             storage_error: self.context.stores.get_error(),

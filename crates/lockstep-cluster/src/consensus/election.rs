@@ -18,7 +18,7 @@ use super::context::Context;
 use super::discovery::Discovery;
 use super::monitor::may_campaign_unverified;
 use super::storage::Raft;
-use super::transport::VoteHandler;
+use super::transport::{VoteHandler, skip_terms};
 use super::types::{RaftInstant, RaftTypes};
 use super::{ClusterView, Role};
 
@@ -87,6 +87,9 @@ impl<'a> ElectionTimer<'a> {
             // The only voter needs no second campaign, which would just supersede the first.
             let is_redundant = is_only_voter && view.role == Role::Candidate;
             if may_campaign && self.context.may_campaign() && !is_redundant {
+                if is_only_voter && !self.context.stores.log.is_verified() {
+                    skip_terms(self.context, raft, view.term).await;
+                }
                 self.context.quorum.clear_pre_votes();
                 if raft.trigger().elect(true).await.is_err() {
                     return;

@@ -23,8 +23,8 @@ use super::monitor::QuorumMonitor;
 use super::quorum::Round;
 use super::storage::{Raft, StartError, Stores, find_forked_history};
 use super::supervisor::Supervisor;
-use super::transport::Receiver;
-use super::types::{CommittedLeaderId, LogId, RaftTypes};
+use super::transport::{History, Receiver};
+use super::types::{CommittedLeaderId, LogId, RaftTypes, build_log_id};
 use super::{ClusterView, LogStatus, Member, QuorumStatus};
 use crate::ClusterConfig;
 
@@ -398,6 +398,17 @@ impl Consensus {
     /// has then stopped for good, and the caller moves the node's data aside.
     pub async fn wait_for_fork(&self) -> &str {
         self.context.fork.wait().await
+    }
+
+    /// Whether the log of this node, which leads `term`, has another entry than `applied` at its index.
+    pub(crate) fn lacks_entry(&self, term: u64, applied: LogPosition) -> bool {
+        History::from_log(&self.context, term).is_some_and(|history| {
+            history.contradicts_entry(build_log_id(applied.term, applied.index))
+        })
+    }
+
+    pub(crate) fn report_fork(&self, applied: LogPosition, leader_term: u64) {
+        self.context.report_fork(build_log_id(applied.term, applied.index), leader_term);
     }
 
     pub(crate) async fn is_running_at(&self, node_id: NodeId, address: &str) -> bool {

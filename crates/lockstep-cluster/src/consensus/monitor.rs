@@ -94,8 +94,9 @@ impl QuorumMonitor {
         let (silent_names, unverified_names) = (format_names(&silent), format_names(&unverified));
         Some(match (silent.is_empty(), has_majority && !unverified.is_empty()) {
             (false, true) => format!(
-                "{silent_names} to answer, or for `lockstep cluster trust-disk` on \
-                 {unverified_names}, whose disk may be an old image"
+                "{silent_names} to answer, or to be replaced under the same name with an empty data \
+                 directory, or for `lockstep cluster trust-disk` on each of {unverified_names}, \
+                 whose disk may be an old image"
             ),
             (false, false) => format!("{silent_names} to answer"),
             (true, _) if has_majority => "an election among the running voters".to_owned(),
@@ -148,10 +149,14 @@ fn list_silent_listed_peers<'a>(
 }
 
 async fn probe_peers(discovery: &Discovery) -> Peers {
-    let replies = discovery.describe_peers(discovery.list_known_addresses());
+    let mut addresses = discovery.list_known_addresses();
+    addresses.extend(discovery.state.lock().replacement_addresses.values().cloned());
+    let replies = discovery.describe_peers(addresses);
     let peers =
         replies.filter_map(|(address, reply)| ready(reply.ok().map(|peer| (address, peer))));
-    peers.filter(|(_, peer)| ready(peer.cluster_id.is_some())).collect().await
+    let peers: Peers = peers.filter(|(_, peer)| ready(peer.cluster_id.is_some())).collect().await;
+    discovery.learn_replacements(&peers);
+    peers
 }
 
 /// Whether the peers let an unverified node campaign. The quorum rule applies to the voters that the

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_runtime::{Lane, Request};
-use lockstep_tasks::TaskState;
+use lockstep_tasks::{LogPosition, TaskState};
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,9 @@ struct RequestAdmission {
     /// Absent from the requests of a release that lacks [`Admission::Superseded`].
     #[serde(default)]
     applied_index: Option<u64>,
+    /// Absent from the requests of a release that lacks [`Admission::Forked`].
+    #[serde(default)]
+    applied: Option<LogPosition>,
     #[serde(default)]
     address_record: Option<AddressRecord>,
 }
@@ -33,6 +36,8 @@ enum Admission {
     Replaced,
     /// The same, and its successor is running. A new id would evict that node at its next restart.
     Superseded,
+    /// The leader of this term lacks the entry that the node has applied.
+    Forked(u64),
     Refused(String),
 }
 
@@ -98,11 +103,13 @@ impl Admissions {
         if member.move_id.is_none() && record.is_none_or(|r| r.address != member.address) {
             member.move_id = Some(self.node.consensus.create_move_id().await);
         }
+        let applied = self.node.consensus.get_applied();
         let request = RequestAdmission {
             node_id,
             member: member.clone(),
             was_admitted: self.node.consensus.is_admitted(),
-            applied_index: Some(self.node.consensus.get_applied().index),
+            applied_index: Some(applied.index),
+            applied: Some(applied),
             address_record: self.node.consensus.build_address_record(),
         };
         match self.node.endpoint.call(&address, &request, self.node.config.raft.call_timeout).await
@@ -110,6 +117,7 @@ impl Admissions {
             Ok(Ok(Admission::Admitted)) => self.node.consensus.set_membership_blocker(None),
             Ok(Ok(Admission::Replaced)) => self.node.consensus.retire_id(node_id),
             Ok(Ok(Admission::Superseded)) => self.node.consensus.record_supersession().await,
+            Ok(Ok(Admission::Forked(term))) => self.node.consensus.report_fork(applied, term),
             Ok(Ok(Admission::Refused(cause))) => {
                 self.node.consensus.set_membership_blocker(Some(cause))
             }
@@ -119,12 +127,22 @@ impl Admissions {
     }
 
     async fn admit_member(&self, request: RequestAdmission) -> Result<Admission, ConsensusError> {
-        let RequestAdmission { node_id, member, was_admitted, applied_index, address_record } =
-            request;
+        let RequestAdmission {
+            node_id,
+            member,
+            was_admitted,
+            applied_index,
+            applied,
+            address_record,
+        } = request;
         let lock = timeout(self.node.config.raft.call_timeout, self.voters.change_lock.lock());
         let _guard = lock.await.map_err(|_| ConsensusError::NotLeader)?;
         let term = self.node.consensus.get_view().term;
         let confirmed_index = self.node.consensus.confirm_leadership(term).await?;
+        // A confirmed leader holds every entry that was applied before the request.
+        if applied.is_some_and(|applied| self.node.consensus.lacks_entry(term, applied)) {
+            return Ok(Admission::Forked(term));
+        }
         let view = self.node.consensus.get_view();
         let Member { name, address, .. } = &member;
         let mut previous_ids = view.find_member_ids(name);

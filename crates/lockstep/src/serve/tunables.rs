@@ -20,6 +20,16 @@ impl FlagValue for Duration {
     }
 }
 
+impl FlagValue for Option<Duration> {
+    fn set_from_flag(&mut self, value: u64) {
+        *self = Some(Duration::from_millis(value));
+    }
+
+    fn format_as_flag(&self) -> String {
+        self.map_or("off".to_owned(), |duration| duration.format_as_flag())
+    }
+}
+
 impl FlagValue for Option<u64> {
     fn set_from_flag(&mut self, value: u64) {
         *self = Some(value);
@@ -103,6 +113,8 @@ define_tunables! {
         "How long a follower refuses votes after a heartbeat; must exceed the round trip";
     election_timeout_ms(1) => cluster.raft.election_timeout:
         "Time without a heartbeat after which a follower campaigns";
+    unverified_quorum_timeout_ms(1) => cluster.raft.unverified_quorum_timeout:
+        "Time after which a majority plus one of rebooted voters is a quorum; loses tasks if two disks are old images";
     write_timeout_ms(1) => cluster.write_timeout:
         "How long a write is retried after its upload";
     read_barrier_timeout_ms(1) => cluster.read_barrier_timeout:

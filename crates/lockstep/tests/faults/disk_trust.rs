@@ -5,6 +5,7 @@ use lockstep_verify::{Cluster, Method, wait_until};
 use serde_json::json;
 
 use crate::create_options;
+use crate::forked_history::clear_runtime_directory;
 use crate::lost_disks::wait_for_status_field;
 
 #[tokio::test]
@@ -69,7 +70,8 @@ async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
 /// Prints how long writes took to resume. The simulator asserts the bounds.
 #[tokio::test]
 async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operator() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(5)).await?;
+    let options = create_options().with_arguments(&["--unverified-quorum-timeout-ms", "10000"]);
+    let mut cluster = Cluster::start(options).await?;
     let time_write = async |cluster: &Cluster, event: &str| {
         let (started_at, client) = (std::time::Instant::now(), cluster.get_client(0));
         let (path, documents) = ("/indexes/parts/documents", json!([{"id": 1}]));
@@ -95,5 +97,59 @@ async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operato
     }
     time_write(&cluster, "the start of four voters without markers").await?;
     cluster.start_node(4)?;
+    cluster.verify_convergence().await.map(drop)
+}
+
+/// Restarts nodes 0 to 3 without their markers, and leaves node 4 down. Returns once they wait.
+async fn start_survivors_of_power_loss() -> Result<Cluster> {
+    let mut cluster = Cluster::start(create_options()).await?;
+    let (path, documents) = ("/indexes/parts/documents", json!([{"id": 1}]));
+    cluster.get_client(0).run_task(Method::POST, path, &documents).await?;
+    cluster.verify_convergence().await?;
+    cluster.kill_nodes(&cluster.list_nodes());
+    for node in 0..4 {
+        clear_runtime_directory(&mut cluster, node);
+        cluster.start_node(node)?;
+    }
+    for node in 0..4 {
+        let client = cluster.get_client(node);
+        wait_until("the node names both remedies, and answers searches", async || {
+            let status = client.get_json("/cluster").await?["quorum"]["waitingFor"].to_string();
+            let remedies = ["`n4`", "empty data directory", "trust-disk"];
+            ensure!(remedies.iter().all(|remedy| status.contains(remedy)), "{status}");
+            let answer = client.get_json("/indexes/parts/search").await?;
+            ensure!(answer["hits"] == documents && answer["stale"] == true, "{answer}");
+            Ok(())
+        })
+        .await?;
+        // The four refusals take 16 s.
+        let response = client.send_json(Method::POST, path, &documents).await?;
+        assert_eq!(response.get_error_code(), "no_quorum", "{response:?}");
+    }
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn writes_wait_after_a_power_loss_until_the_dead_voter_is_replaced() -> Result<()> {
+    let mut cluster = start_survivors_of_power_loss().await?;
+    cluster.wipe_disk(4)?;
+    cluster.start_node(4)?;
+    cluster.wait_until_all_vote().await?;
+    cluster.get_client(4).run_task(Method::DELETE, "/indexes/parts", &json!({})).await?;
+    cluster.verify_convergence().await.map(drop)
+}
+
+#[tokio::test]
+async fn writes_wait_after_a_power_loss_until_the_disks_are_trusted() -> Result<()> {
+    let mut cluster = start_survivors_of_power_loss().await?;
+    for node in 0..4 {
+        let url = cluster.get_client(node).url;
+        cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    }
+    cluster.wait_for_leader_among(&[0, 1, 2, 3]).await?;
+    wait_until("a write finishes", async || {
+        cluster.get_client(0).run_task(Method::POST, "/indexes/parts/documents", &json!([])).await
+    })
+    .await?;
     cluster.verify_convergence().await.map(drop)
 }

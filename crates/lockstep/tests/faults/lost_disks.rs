@@ -86,10 +86,13 @@ async fn rolled_back_node_elects_no_leader_that_lacks_acknowledged_tasks() -> Re
     // The current nodes answer the rolled-back node, but can neither campaign nor reach the others.
     cluster.partition_nodes(&current_nodes, lagging_nodes);
     cluster.update_links(&current_nodes, &[node], |link| link.is_rejecting = true);
-    cluster.list_nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
+    for node in cluster.list_nodes() {
+        cluster.add_arguments(node, &["--unverified-quorum-timeout-ms", "10000"]);
+        cluster.start_node(node)?;
+    }
     let client = cluster.get_client(node);
     wait_for_status_field(&cluster, node, "/id").await?;
-    // Three refusals outlast the timeout after which a majority plus one voter is a quorum.
+    // Three refusals outlast `--unverified-quorum-timeout-ms`.
     for _ in 0..3 {
         let response = client.send_json(Method::POST, "/indexes", &json!({"uid": "lost"})).await?;
         assert_eq!(response.get_error_code(), "no_quorum", "{response:?}");
@@ -187,19 +190,4 @@ async fn wiped_majority_founds_no_second_cluster() -> Result<()> {
     assert!(blocker.to_string().contains(&cluster.get_name(2)), "{blocker}");
     assert_eq!(cluster.get_client(0).get_json("/cluster").await?["clusterId"], Value::Null);
     Ok(())
-}
-
-/// A known issue: see `journal/bug-full-minority-disk-refuses-uploads.md`.
-#[tokio::test]
-#[should_panic(expected = "no_space_left_on_device")]
-async fn one_full_disk_gives_no_error_of_a_full_majority() {
-    let cluster = Cluster::start(create_options().with_node_count(3)).await.unwrap();
-    cluster.fill_disk(0).unwrap();
-    let parts = generate_parts(0..5000);
-    let result = cluster
-        .get_client(0)
-        .submit_task(lockstep_verify::Method::POST, DOCUMENTS_PATH, &parts)
-        .await;
-    let text = format!("{result:?}");
-    assert!(!text.contains("no_space_left_on_device"), "{text}");
 }

@@ -42,6 +42,8 @@ pub struct Checker {
     /// The wrong record contents of injected divergences.
     pub injected_contents: BTreeSet<Digest>,
     pub has_wall_clock_errors: bool,
+    /// Set by a scenario that exceeds the fault model. The hosts then no longer share one history.
+    pub is_fork_expected: bool,
     /// Creation takes the same path as revocation, and is simpler to check.
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
@@ -76,6 +78,9 @@ impl Checker {
     }
 
     pub fn check_host(&mut self, host: &Host, hosts: &[Host]) {
+        if self.is_fork_expected {
+            return;
+        }
         if self.has_wall_clock_errors {
             let get_time = |host: &Host| host.clock.get_wall_time_micros();
             let offsets = hosts.iter().map(|other| get_time(host).abs_diff(get_time(other)));

@@ -4,14 +4,61 @@ use std::time::Duration;
 
 use lockstep_tasks::Command;
 
-use super::{HOST_COUNT, SMALL_BODY_BYTES, list_links, run_cluster, run_scenario};
+use super::{HOST_COUNT, SMALL_BODY_BYTES, list_links, run_configured_cluster};
 use crate::config::format_host_name;
 use crate::environment::DiskImage;
 use crate::faults::FaultInjector;
 use crate::simulation::Simulation;
 
-/// Longer than the timeout after which a majority plus one voter is a quorum.
-const LONG_WAIT: Duration = Duration::from_secs(15);
+const UNVERIFIED_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than `UNVERIFIED_QUORUM_TIMEOUT`.
+pub(super) const LONG_WAIT: Duration = Duration::from_secs(15);
+
+type Scenario = fn(&mut Simulation, usize, &[usize]);
+
+/// Runs `scenario` under `--unverified-quorum-timeout-ms`, also on the hosts that it adds.
+fn run_with_quorum_timeout(host_count: usize, scenario: Scenario) {
+    let timeout = Some(UNVERIFIED_QUORUM_TIMEOUT);
+    run_configured_cluster(
+        host_count,
+        move |config| config.raft.unverified_quorum_timeout = timeout,
+        scenario,
+    );
+}
+
+/// Runs `scenario` with and without `--unverified-quorum-timeout-ms`.
+pub(super) fn run_cluster(host_count: usize, scenario: Scenario) {
+    super::run_cluster(host_count, scenario);
+    run_with_quorum_timeout(host_count, scenario);
+}
+
+fn run_scenario(scenario: Scenario) {
+    run_cluster(HOST_COUNT, scenario);
+}
+
+impl Simulation {
+    /// Cuts the power of all hosts and starts only `survivors`, which must then wait.
+    fn lose_host_in_power_loss(&mut self, lost: usize, survivors: &[usize]) {
+        self.wait_for_truncation();
+        (0..self.hosts.len()).for_each(|index| self.crash_host(index));
+        self.hosts[lost].resume_at = Duration::MAX;
+        self.start_hosts(survivors);
+        self.assert_no_leader(4 * LONG_WAIT);
+        for &index in survivors {
+            let status = self.get_waiting_status(index);
+            let (replacement, trust) = status.split_once("trust-disk").expect(&status);
+            assert!(replacement.contains(&format!("`n{lost}`")), "{status}");
+            assert!(replacement.contains("empty data directory"), "{status}");
+            assert!(survivors.iter().all(|i| trust.contains(&format!("`n{i}`"))), "{status}");
+            let answer = self.search(index).expect("a waiting node answers searches");
+            assert_eq!((answer.is_stale, answer.task_count), (true, 1));
+        }
+    }
+
+    fn trust_disk(&mut self, index: usize) {
+        self.call_node(index, async |node| node.consensus().trust_disk().await).unwrap();
+    }
+}
 
 #[test]
 fn old_image_elects_no_leader_with_voters_that_missed_a_task() {
@@ -40,20 +87,22 @@ fn two_old_images_are_no_quorum_while_the_intact_voter_is_briefly_down() {
     });
 }
 
-/// The four see what they see in the next scenario (journal/bug-two-old-images.md).
+/// The four see what they see in the next scenario.
 #[test]
-#[should_panic(expected = "left == right")]
 fn two_old_images_are_no_quorum_while_the_intact_voter_stays_down() {
-    run_scenario(|simulation, leader, followers| {
+    super::run_scenario(|simulation, leader, followers| {
         simulation.hide_task(leader, &followers[..2], &followers[2..]);
+        simulation.hosts[leader].resume_at = Duration::MAX;
         simulation.start_hosts(followers);
-        simulation.assert_no_leader(LONG_WAIT);
+        simulation.assert_no_leader(8 * LONG_WAIT);
+        simulation.start_hosts(&[leader]);
+        simulation.time_recovery();
     });
 }
 
 #[test]
 fn two_rebooted_voters_resume_with_two_lagging_ones_while_the_fifth_stays_down() {
-    run_scenario(|simulation, leader, followers| {
+    run_with_quorum_timeout(HOST_COUNT, |simulation, leader, followers| {
         followers[2..].iter().for_each(|index| simulation.kill_process(*index));
         [leader, followers[0], followers[1]].iter().for_each(|i| simulation.crash_host(*i));
         simulation.start_hosts(followers);
@@ -111,17 +160,65 @@ fn rebooted_member_of_a_bare_majority_waits_for_an_operator() {
         simulation.wait_until(|simulation| simulation.find_leader().is_none());
         simulation.assert_no_leader(LONG_WAIT);
         assert_eq!(simulation.checker.lock().get_committed_index(), committed_index);
-        let trust = |node: std::sync::Arc<lockstep_cluster::Node>| async move {
-            node.consensus().trust_disk().await
-        };
-        simulation.call_node(followers[2], trust).unwrap();
+        simulation.trust_disk(followers[2]);
         simulation.time_recovery();
     });
 }
 
 #[test]
-fn five_voters_resume_at_once_after_a_power_loss_and_four_after_ten_seconds() {
-    run_scenario(|simulation, _leader, followers| {
+fn survivors_of_a_power_loss_wait_for_an_empty_replacement() {
+    super::run_scenario(|simulation, leader, followers| {
+        simulation.lose_host_in_power_loss(leader, followers);
+        simulation.replace_disk(leader, DiskImage::default());
+        simulation.start_hosts(&[leader]);
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(8), "writes resumed after {duration:?}");
+        simulation.wait_for_voters(&Vec::from_iter(0..HOST_COUNT));
+    });
+}
+
+#[test]
+fn empty_replacement_at_another_address_ends_the_wait() {
+    for host_count in [3, HOST_COUNT] {
+        super::run_cluster(host_count, |simulation, leader, followers| {
+            simulation.lose_host_in_power_loss(leader, followers);
+            let replacement = simulation.start_namesake(leader, followers[0], DiskImage::default());
+            let duration = simulation.time_recovery();
+            assert!(duration < Duration::from_secs(8), "writes resumed after {duration:?}");
+            simulation.wait_for_voters(&[followers, &[replacement]].concat());
+        });
+    }
+}
+
+#[test]
+fn survivors_of_a_power_loss_resume_once_at_most_one_is_untrusted() {
+    super::run_scenario(|simulation, leader, followers| {
+        simulation.lose_host_in_power_loss(leader, followers);
+        followers[..2].iter().for_each(|index| simulation.trust_disk(*index));
+        simulation.assert_no_leader(LONG_WAIT);
+        simulation.trust_disk(followers[2]);
+        let duration = simulation.time_recovery();
+        assert!(duration < Duration::from_secs(8), "writes resumed after {duration:?}");
+        simulation.wait_until(|simulation| simulation.is_verified(followers[3]));
+    });
+}
+
+#[test]
+fn all_voters_resume_at_once_after_a_power_loss() {
+    for host_count in 1..=HOST_COUNT {
+        super::run_cluster(host_count, |simulation, _leader, _followers| {
+            let all = Vec::from_iter(0..simulation.hosts.len());
+            all.iter().for_each(|index| simulation.crash_host(*index));
+            simulation.start_hosts(&all);
+            let duration = simulation.time_recovery();
+            assert!(duration < Duration::from_secs(5), "writes resumed after {duration:?}");
+        });
+    }
+}
+
+#[test]
+fn five_voters_resume_at_once_after_a_power_loss_and_four_after_the_quorum_timeout() {
+    run_with_quorum_timeout(HOST_COUNT, |simulation, _leader, followers| {
         let all = Vec::from_iter(0..HOST_COUNT);
         all.iter().for_each(|index| simulation.crash_host(*index));
         simulation.start_hosts(&all);

@@ -5,31 +5,33 @@ use std::time::Duration;
 
 use lockstep_types::{ApiError, NodeId};
 
-use super::run_cluster;
+use super::disk_trust::{LONG_WAIT, run_cluster};
 use crate::config::{create_peers, format_host_name};
 use crate::environment::DiskImage;
 use crate::simulation::Simulation;
-
-/// Longer than the timeout after which a majority plus one voter is a quorum.
-const LONG_WAIT: Duration = Duration::from_secs(15);
 
 impl Simulation {
     fn get_node_id(&self, index: usize) -> NodeId {
         self.get_node(index).consensus().get_view().node_id
     }
 
-    fn restart_process(&mut self, index: usize) {
+    pub(super) fn restart_process(&mut self, index: usize) {
         self.kill_process(index);
         self.start_hosts(&[index]);
     }
 
-    fn remove_host(&mut self, caller: usize, index: usize) -> Result<(), ApiError> {
+    pub(super) fn remove_host(&mut self, caller: usize, index: usize) -> Result<(), ApiError> {
         let name = format_host_name(index);
         self.call_node(caller, |node| async move { node.remove_member(&name).await })
     }
 
     /// Starts a new host with the name of the host `original` and the disk `image`.
-    fn start_namesake(&mut self, original: usize, join_index: usize, image: DiskImage) -> usize {
+    pub(super) fn start_namesake(
+        &mut self,
+        original: usize,
+        join_index: usize,
+        image: DiskImage,
+    ) -> usize {
         let (index, name) = (self.hosts.len(), self.hosts[original].config.name.clone());
         self.add_joining_host();
         let config = &mut self.hosts[index].config;
@@ -348,54 +350,5 @@ fn demotion_that_lacks_its_majority_delays_no_replacement() {
             simulation.get_node(intact).consensus().get_view().voter_sets == [expected.into()]
         });
         simulation.time_recovery();
-    });
-}
-
-impl Simulation {
-    fn assert_old_images_elect_no_leader(&mut self) {
-        self.run_steps(LONG_WAIT, |simulation| {
-            assert!(simulation.find_leader().is_none(), "old images have elected a leader");
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "old images have elected a leader")]
-fn image_of_a_single_founder_with_its_old_flags_elects_no_leader() {
-    run_cluster(1, |simulation, _, _| {
-        let (image, config) = (simulation.save_image(0), simulation.hosts[0].config.clone());
-        (0..2).for_each(|_| simulation.add_joining_host());
-        simulation.hosts[0].config.join_addresses = vec![format_host_name(1)];
-        simulation.restart_process(0);
-        simulation.wait_for_voters(&[0, 1, 2]);
-        simulation.time_recovery();
-        simulation.kill_all_processes();
-        simulation.restore_image(0, image);
-        simulation.hosts[0].config = config;
-        simulation.start_hosts(&[0]);
-        simulation.assert_old_images_elect_no_leader();
-    });
-}
-
-/// The two images are a minority of the five voters.
-#[test]
-#[should_panic(expected = "old images have elected a leader")]
-fn removed_voter_elects_no_leader_with_images_of_the_other_founders() {
-    run_cluster(3, |simulation, _, _| {
-        let images = [0, 1].map(|index| simulation.save_image(index));
-        simulation.kill_process(2);
-        for index in 0..2 {
-            simulation.hosts[index].config.join_addresses = vec![format_host_name(1 - index)];
-            simulation.restart_process(index);
-        }
-        simulation.run_for_millis(3000);
-        simulation.remove_host(0, 2).unwrap();
-        (0..3).for_each(|_| simulation.add_joining_host());
-        simulation.wait_for_voters(&[0, 1, 3, 4, 5]);
-        simulation.time_recovery();
-        simulation.kill_all_processes();
-        (0..).zip(images).for_each(|(index, image)| simulation.restore_image(index, image));
-        simulation.start_hosts(&[0, 1, 2]);
-        simulation.assert_old_images_elect_no_leader();
     });
 }

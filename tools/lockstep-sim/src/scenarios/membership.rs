@@ -127,30 +127,3 @@ fn growth_waits_for_a_voter_that_stopped_just_before_the_learner_asked_to_vote()
         simulation.wait_for_voters(&[0, 1, 2, 3, 4]);
     });
 }
-
-/// The two nodes have the disks and flags of a cluster of two after a power loss.
-#[test]
-#[should_panic(expected = "two images of five disks have elected a leader")]
-fn two_images_from_the_time_of_two_voters_elect_no_leader() {
-    run_cluster(1, |simulation, _, _| {
-        simulation.add_joining_host();
-        simulation.run_for_millis(3000);
-        simulation.hosts[0].config.join_addresses = vec![simulation.hosts[1].config.name.clone()];
-        simulation.kill_process(0);
-        simulation.start_hosts(&[0]);
-        simulation.wait_for_voters(&[0, 1]);
-        let images = [0, 1].map(|index| simulation.save_image(index));
-        (0..3).for_each(|_| simulation.add_joining_host());
-        simulation.wait_for_voters(&[0, 1, 2, 3, 4]);
-        simulation.time_recovery();
-        simulation.kill_all_processes();
-        (0..).zip(images).for_each(|(index, image)| simulation.restore_image(index, image));
-        simulation.start_hosts(&[0, 1]);
-        simulation.run_steps(Duration::from_secs(8), |simulation| {
-            assert!(
-                simulation.find_leader().is_none(),
-                "two images of five disks have elected a leader"
-            );
-        });
-    });
-}

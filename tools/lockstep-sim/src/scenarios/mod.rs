@@ -9,6 +9,7 @@ mod disk_space;
 mod disk_trust;
 mod elections;
 mod fail_task;
+mod former_voters;
 mod host_operations;
 mod identity;
 mod index_faults;
@@ -70,13 +71,24 @@ fn run_cluster_at_version(
     cluster_version: u32,
     scenario: fn(&mut Simulation, usize, &[usize]),
 ) {
+    run_configured_cluster(
+        host_count,
+        move |config| config.max_cluster_version = cluster_version,
+        scenario,
+    );
+}
+
+fn run_configured_cluster(
+    host_count: usize,
+    configure: impl Fn(&mut ClusterConfig) + Copy + Send + std::panic::UnwindSafe + 'static,
+    scenario: fn(&mut Simulation, usize, &[usize]),
+) {
     std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
             let mut simulation = create_simulation(seed, host_count);
-            for host in &mut simulation.hosts {
-                host.config.max_cluster_version = cluster_version;
-            }
+            simulation.hosts.iter_mut().for_each(|host| configure(&mut host.config));
+            simulation.base_config.raft = simulation.hosts[0].config.raft.clone();
             simulation.wait_until(|simulation| {
                 let nodes = simulation.hosts.iter().map(|host| host.get_node());
                 nodes

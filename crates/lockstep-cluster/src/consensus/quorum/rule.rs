@@ -19,7 +19,7 @@ pub enum Reply {
 pub enum Tolerance {
     /// As many as form a minority together with the replaced disks.
     Minority,
-    /// One. Applies once the stricter quorum has been missing for a timeout.
+    /// One. Applies only once the stricter quorum has been missing for `unverified_quorum_timeout`.
     Single,
 }
 

@@ -63,7 +63,7 @@ const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// No node has this id, so a vote for it grants nothing and excludes every other vote in its term.
-const NO_CANDIDATE_ID: NodeId = 0;
+pub const NO_CANDIDATE_ID: NodeId = 0;
 
 pub fn generate_node_id(runtime: &Runtime) -> NodeId {
     runtime.random.generate_u64().max(NO_CANDIDATE_ID + 1)

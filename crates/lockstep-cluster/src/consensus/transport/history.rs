@@ -11,7 +11,7 @@ use crate::consensus::types::{LogId, Vote, build_log_id};
 
 /// The first known entry of each recent term in a leader's log, in log order.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct History(Vec<LogId>);
+pub(in crate::consensus) struct History(Vec<LogId>);
 
 impl History {
     /// Describes the log of this node, which leads `term`.
@@ -27,7 +27,7 @@ impl History {
     }
 
     /// An entry that is older than the history contradicts nothing.
-    fn contradicts_entry(&self, log_id: LogId) -> bool {
+    pub fn contradicts_entry(&self, log_id: LogId) -> bool {
         let start = self.0.iter().rfind(|start| start.index <= log_id.index);
         start.is_some_and(|start| start.leader_id != log_id.leader_id)
             || self.0.first().is_some_and(|first| {
@@ -36,21 +36,18 @@ impl History {
     }
 
     /// Checks the history of the leader with `vote` against the entries that this node has applied.
-    pub fn check_applied_entries(&self, context: &Context, vote: Vote) -> Result<(), Rejection> {
+    pub(super) fn check_applied_entries(
+        &self,
+        context: &Context,
+        vote: Vote,
+    ) -> Result<(), Rejection> {
         // Entries of a later leader raise the vote before they are applied, so it is read second.
         let Some(applied) = context.stores.get_applied_log_id() else { return Ok(()) };
         let own_term = context.stores.log.read_log(|log| log.header.get_term());
         if own_term > vote.leader_id.term || !self.contradicts_entry(applied) {
             return Ok(());
         }
-        let explanation = format!(
-            "the history has forked: this node applied entry {} of term {}, which the leader of \
-             term {} lacks",
-            applied.index, applied.leader_id.term, vote.leader_id.term
-        );
-        if context.fork.set(explanation.clone()).is_ok() {
-            tracing::error!("{explanation}");
-        }
+        context.report_fork(applied, vote.leader_id.term);
         Err(Rejection::HistoryForked)
     }
 }

@@ -16,6 +16,7 @@ use append::{Acknowledgement, AppendResponse, Replicator};
 use futures::Stream;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+pub(super) use history::History;
 use lockstep_types::NodeId;
 use message::Peer;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError};
@@ -27,7 +28,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use pacing::ReadReplicaPacer;
 use snapshot::SnapshotTransfers;
-pub(super) use vote::VoteHandler;
+pub(super) use vote::{VoteHandler, skip_terms};
 
 use super::Member;
 use super::context::Context;

@@ -14,8 +14,11 @@ use tokio::time::timeout;
 use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
 use crate::consensus::context::Context;
 use crate::consensus::quorum::Round;
-use crate::consensus::storage::Raft;
-use crate::consensus::types::{RaftInstant, RaftTypes};
+use crate::consensus::storage::{NO_CANDIDATE_ID, Raft};
+use crate::consensus::types::{RaftInstant, RaftTypes, Vote};
+
+/// Two histories that continue one disk image share a term with a probability of one in this many.
+const TERM_CHOICE_COUNT: u64 = 1_000_000;
 
 #[derive(Serialize, Deserialize)]
 struct RequestVote {
@@ -130,7 +133,7 @@ pub(super) async fn request_vote(
     request: VoteRequest<RaftTypes>,
     is_pre_vote: bool,
 ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
-    let Context { config, quorum, .. } = &*peer.context;
+    let Context { config, quorum, stores, .. } = &*peer.context;
     let call_timeout =
         if is_pre_vote { config.raft.election_timeout } else { config.raft.call_timeout };
     let message = RequestVote { request, is_pre_vote };
@@ -140,8 +143,36 @@ pub(super) async fn request_vote(
         quorum.record_grant((peer.id, process), (round, term), sent, None);
         let grants = quorum.wait_for_grants(round, term, 0);
         timeout(call_timeout, grants).await.map_err(build_rpc_error)?;
+        // The granted pre-votes show that a higher term deposes no leader.
+        if is_pre_vote
+            && !(process.is_verified && stores.log.is_verified())
+            && let Some(raft) = peer.context.get_raft()
+            && skip_terms(&peer.context, &raft, term - 1).await
+        {
+            quorum.clear_pre_votes();
+            drop(raft.trigger().elect(true).await);
+            return Err(build_rpc_error(Rejection::Declined));
+        }
     }
     Ok(reply)
+}
+
+/// Leaves `term` for a random later one, unless this node has left it or reached it that way.
+/// Returns whether it has tried to.
+///
+/// A log id holds only a term and an index. If the unverified disks of an election are old images,
+/// the next term may already have had a leader, and only a different term reveals the fork.
+pub async fn skip_terms(context: &Context, raft: &Raft, term: u64) -> bool {
+    let Context { quorum, stores, .. } = context;
+    let stored = stores.log.read_log(|log| log.header.vote).map(|vote| vote.leader_id);
+    let is_due = stored.is_some_and(|id| id.term == term && id.voted_for != NO_CANDIDATE_ID);
+    if is_due {
+        // Concurrent calls select the same term.
+        let skipped_count = 1 + quorum.get_own_process().id % TERM_CHOICE_COUNT;
+        let vote = Vote::new(term + skipped_count, NO_CANDIDATE_ID);
+        drop(raft.vote(VoteRequest::new(vote, stores.get_last_log_id())).await);
+    }
+    is_due
 }
 
 #[cfg(test)]
@@ -150,7 +181,7 @@ mod tests {
     use crate::consensus::supervisor::build_openraft_config;
     use crate::consensus::test_node::{OWN_ID, TERM, TestNode};
     use crate::consensus::transport::{RaftNetwork, Receiver};
-    use crate::consensus::types::{Vote, build_log_id};
+    use crate::consensus::types::build_log_id;
 
     async fn start_raft(node: &TestNode) -> (Arc<VoteHandler>, Raft) {
         let (context, receiver) = (&node.context, Receiver::register(&node.context));

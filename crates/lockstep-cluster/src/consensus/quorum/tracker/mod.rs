@@ -84,7 +84,7 @@ struct CachedElectorate {
 pub struct QuorumTracker {
     stores: Stores,
     process_id: u64,
-    single_rollback_timeout: Duration,
+    unverified_quorum_timeout: Option<Duration>,
     /// A process that has not answered for this long is considered stopped.
     silence_timeout: Duration,
     sequence: AtomicU64,
@@ -100,7 +100,7 @@ impl QuorumTracker {
         Self {
             stores,
             process_id: runtime.random.generate_u64(),
-            single_rollback_timeout: config.single_rollback_timeout,
+            unverified_quorum_timeout: config.unverified_quorum_timeout,
             silence_timeout: config.election_timeout * 2,
             sequence: AtomicU64::new(1),
             contacts: Mutex::default(),
@@ -277,8 +277,10 @@ impl QuorumTracker {
             .map(|(id, contact)| (*id, contact.reply))
             .collect();
         replies.extend([self.get_own_reply()]);
+        let tolerance =
+            self.unverified_quorum_timeout.map_or(Tolerance::Minority, |_| Tolerance::Single);
         replies.iter().filter(|(_, reply)| **reply != Reply::Replaced).any(|(rebooted_id, _)| {
-            !electorate.has_quorum(Tolerance::Single, |id| match id == *rebooted_id {
+            !electorate.has_quorum(tolerance, |id| match id == *rebooted_id {
                 true => Some(Reply::Unverified),
                 false => replies.get(&id).copied(),
             })
@@ -300,9 +302,9 @@ impl QuorumTracker {
     }
 
     fn get_tolerance(&self) -> Tolerance {
-        match self.last_quorum_at.lock().elapsed() >= self.single_rollback_timeout {
-            true => Tolerance::Single,
-            false => Tolerance::Minority,
+        match self.unverified_quorum_timeout {
+            Some(timeout) if self.last_quorum_at.lock().elapsed() >= timeout => Tolerance::Single,
+            _ => Tolerance::Minority,
         }
     }
 

@@ -2,6 +2,7 @@ use futures::FutureExt;
 use openraft::EntryPayload;
 
 use super::*;
+use crate::consensus::context::Context;
 use crate::consensus::test_node::{OWN_ID, TERM, TestNode, build_membership};
 
 const VERIFIED: Process = Process { id: 7, is_verified: true };
@@ -121,8 +122,14 @@ async fn unverified_leader_withholds_every_acknowledgement_until_it_commits_in_i
 #[tokio::test]
 async fn only_a_strict_quorum_restarts_the_timeout_for_a_single_rollback() {
     let node = TestNode::start(true).await;
-    let tracker = &node.context.quorum;
-    *tracker.last_quorum_at.lock() -= tracker.single_rollback_timeout;
+    let Context { runtime, stores, quorum: default_tracker, .. } = &*node.context;
+    let timeout = Duration::from_secs(10);
+    let config = RaftConfig { unverified_quorum_timeout: Some(timeout), ..RaftConfig::default() };
+    let tracker = &QuorumTracker::new(&config, runtime, stores.clone());
+    for tracker in [tracker, default_tracker] {
+        *tracker.last_quorum_at.lock() -= timeout;
+    }
+    assert_eq!(default_tracker.get_tolerance(), Tolerance::Minority);
     assert_eq!(tracker.review_leadership(TERM), None);
     for (ids, expected) in [(&PEER_IDS[1..], Tolerance::Single), (&PEER_IDS, Tolerance::Minority)] {
         grant_request(tracker, ids, UNVERIFIED, Round::Leadership);
