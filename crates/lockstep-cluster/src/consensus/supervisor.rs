@@ -92,6 +92,8 @@ impl Supervisor {
                     sleep(self.context.config.raft.election_timeout).await;
                 }
             }
+            // The next instance acknowledges whatever it reads from the log.
+            self.context.stores.log.sync_log().await;
         }
     }
 
@@ -250,5 +252,43 @@ fn measure_silence(metrics: &RaftMetrics, leading_since: Option<RaftInstant>) ->
             acknowledged_at.unwrap_or(since).max(since).elapsed()
         }
         None => metrics.last_leader_contact.map_or(Duration::MAX, |time| time.elapsed()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::test_node::{TERM, TestNode};
+
+    async fn wait_for_raft(context: &Context, is_running: bool) {
+        while context.get_raft().is_some() != is_running {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn raft_restarts_only_once_the_log_is_synced() {
+        let node = TestNode::start(true).await;
+        let context = &node.context;
+        context.endpoint.set_cluster_id(1);
+        let (discovery, receiver) = (Discovery::register(context), Receiver::register(context));
+        let supervisor = Supervisor::new(context.clone(), discovery, receiver);
+        let restart = async {
+            wait_for_raft(context, true).await;
+            let blocked_commits = context.stores.log.block_commits().await;
+            let append = node.append_entry(TERM, openraft::EntryPayload::Blank);
+            timeout(Duration::ZERO, append).await.expect_err("the entry is not synced");
+            drop(context.get_raft().unwrap().shutdown().await);
+            wait_for_raft(context, false).await;
+            let delay = context.config.raft.election_timeout * 2;
+            timeout(delay, wait_for_raft(context, true)).await.expect_err("Raft has restarted");
+            drop(blocked_commits);
+            wait_for_raft(context, true).await;
+            assert_eq!(context.stores.log.get_synced_log_id(), context.stores.get_last_log_id());
+        };
+        tokio::select! {
+            () = supervisor.supervise_raft() => unreachable!("the history has not forked"),
+            () = restart => {}
+        }
     }
 }

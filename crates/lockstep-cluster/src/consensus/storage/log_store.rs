@@ -134,6 +134,19 @@ impl LogStore {
         self.committed.notify_waiters();
     }
 
+    /// No commit completes until the result is dropped.
+    #[cfg(test)]
+    pub async fn block_commits(self: &Arc<Self>) -> oneshot::Sender<()> {
+        let ((started, start), (release, released)) = (oneshot::channel(), oneshot::channel());
+        let store = self.clone();
+        tokio::spawn(async move {
+            let block = |_: &mut _| Ok(started.send(()).map(|()| released.blocking_recv()));
+            drop(store.file.run_operation(block).await);
+        });
+        start.await.expect("the store is open");
+        release
+    }
+
     fn request_commit(&self, callback: SyncCallback) {
         let mut callbacks = self.callbacks.lock();
         if callbacks.is_empty() {
