@@ -68,8 +68,7 @@ impl LeaseState {
         now: Duration,
     ) -> LeaseStatus {
         let lease = &self.lease;
-        let has_bound = (self.observations.front())
-            .is_some_and(|oldest| oldest.task_count <= count_tasks(position));
+        let has_bound = self.has_staleness_bound(position);
         let has_batches = count_batches(position) >= lease.required_batch_count;
         let is_bound_overdue =
             lease.first_granted_at.is_some_and(|time| now >= time + STALENESS_BOUND_TIMEOUT);
@@ -84,6 +83,10 @@ impl LeaseState {
         } else {
             LeaseStatus::Absent
         }
+    }
+
+    pub fn has_staleness_bound(&self, position: Option<AppliedPosition>) -> bool {
+        self.observations.front().is_some_and(|oldest| oldest.task_count <= count_tasks(position))
     }
 
     /// Makes every present and later lease of the session unusable below `batch_count` batches.

@@ -192,10 +192,10 @@ impl LeaseHolder {
         }
     }
 
-    /// Whether the node holds a read lease that is usable, or is held for a moment
-    /// (`/health/fresh`). Its API keys are then current.
+    /// Whether the node holds a read lease that is usable or held. Its API keys are then current.
     pub fn is_fresh(&self) -> bool {
-        self.stays_fresh_for(Duration::ZERO)
+        let status = self.get_status(self.state.get_position());
+        matches!(status, LeaseStatus::Usable | LeaseStatus::Held)
     }
 
     /// Unlike `is_fresh`, excludes a lease whose batches are not published yet.
@@ -203,13 +203,17 @@ impl LeaseHolder {
         self.get_status(self.state.get_position()) == LeaseStatus::Usable
     }
 
-    /// Whether the node is fresh, and stays so for `duration` without a renewal.
+    /// Whether the node's answers are fresh, at most after the batches of a hold, and stay so for
+    /// `duration` without a renewal (`/health/fresh`).
     pub fn stays_fresh_for(&self, duration: Duration) -> bool {
-        let (session_nonce, position) =
-            (self.state.get_serving_state().session_nonce, self.state.get_position());
+        // A batch is confirmed before it is published, so the position is read first.
+        let position = self.state.get_position();
+        let (serving, lease) = (self.state.get_serving_state(), self.lease_state.load());
         let end = self.context.get_time().saturating_add(duration);
-        let status = self.lease_state.load().get_status(session_nonce, position, end);
+        let status = lease.get_status(serving.session_nonce, position, end);
         matches!(status, LeaseStatus::Usable | LeaseStatus::Held)
+            && lease.has_staleness_bound(position)
+            && serving.can_be_fresh(position)
     }
 
     /// The hold is visible to searches before the reply is built.

@@ -10,6 +10,7 @@ mod disk_trust;
 mod elections;
 mod fail_task;
 mod former_voters;
+mod health;
 mod host_operations;
 mod identity;
 mod index_faults;
