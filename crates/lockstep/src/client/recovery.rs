@@ -10,7 +10,7 @@ use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
 
-use super::backup::{lock_for_reading, open_catalog};
+use super::backup::{create_directory_parser, lock_for_reading, open_catalog};
 use super::create_progress_bar;
 use crate::data_directory::{
     DataDirectoryLock, INDEX_DIRECTORY_NAME, begin_restore, find_state_directory, finish_restore,
@@ -35,7 +35,7 @@ pub struct RecoveryOptions {
 #[derive(clap::Args)]
 pub struct RestoreOptions {
     /// Directory that `lockstep backup` wrote
-    #[arg(value_name = "DIR")]
+    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
     backup_directory: PathBuf,
     /// Restore the state right after this task [default: the last task in the backup]
     #[arg(long, value_name = "UID")]

@@ -19,8 +19,8 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::backup::{
-    COPY_UID_PREFIX, RemoteCluster, fetch_current_state, is_transient, lock_for_reading,
-    open_catalog,
+    COPY_UID_PREFIX, RemoteCluster, create_directory_parser, fetch_current_state, is_transient,
+    lock_for_reading, open_catalog,
 };
 use super::later_tasks::{Continuation, LaterTasks};
 use super::tasks::{TaskRequest, TaskSubmitter};
@@ -34,7 +34,7 @@ const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
 #[derive(clap::Args)]
 pub struct RestoreIndexOptions {
     /// Directory that `lockstep backup` wrote
-    #[arg(value_name = "DIR")]
+    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
     backup_directory: PathBuf,
     /// The index to rebuild
     #[arg(long, value_name = "NAME", value_parser = parse_index_uid)]

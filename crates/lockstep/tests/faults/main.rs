@@ -25,6 +25,7 @@ mod random_schedule;
 mod read_routing;
 mod rejoining;
 mod replica_faults;
+mod restore_checks;
 mod retention;
 mod safe_to_stop;
 mod self_repair;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use lockstep_cluster::backup::{
     BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation, LastTasks,
 };
@@ -31,7 +32,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct BackupOptions {
     /// Directory of one cluster's backups. Its generations share their files
-    #[arg(value_name = "DIR")]
+    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
     output_directory: PathBuf,
     /// Keep running, and archive every later task
     #[arg(long)]
@@ -47,6 +48,20 @@ pub struct BackupOptions {
     allow_stale: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+/// Refuses `s3://bucket` and `host:/path`, which would silently name a directory on this machine.
+pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        let first_component = path.iter().next().unwrap_or_default().to_string_lossy();
+        ensure!(
+            !first_component.ends_with(':'),
+            "expected a local directory, and `{first_component}` begins a URL. Mount the remote \
+             storage, or write `./{}` for a directory of that name",
+            path.display()
+        );
+        Ok(path)
+    })
 }
 
 pub fn open_catalog(path: &Path) -> BackupCatalog {
