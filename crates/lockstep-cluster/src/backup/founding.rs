@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_tasks::{ReplayTask, TaskState};
+use lockstep_tasks::{ApiKey, ReplayTask, TaskState};
 use lockstep_types::{
-    AppliedPosition, BatchInput, IndexEngine, TaskInput, TaskUid, VerifiedPayload,
+    AppliedPosition, BatchInput, IndexEngine, TaskInput, TaskUid, TimestampMicros, VerifiedPayload,
 };
 
 use super::BackupError;
@@ -39,6 +39,9 @@ pub struct RecoveryReport {
     pub dependent_task_uids: BTreeSet<TaskUid>,
     /// Tasks whose effects the index holds, and whose records this node lacks.
     pub unlisted_task_uids: Range<TaskUid>,
+    pub api_keys: Vec<ApiKey>,
+    /// A key that was revoked after this time may be among `api_keys`.
+    pub revocations_known_until: TimestampMicros,
 }
 
 /// The state that a restore founds a cluster from. Building it changes no file.
@@ -48,6 +51,7 @@ pub struct RestorePlan {
     timeline: Timeline,
     state: TaskState,
     history_end: HistoryEnd,
+    revocations_known_until: TimestampMicros,
 }
 
 /// The end of the old cluster's known tasks, from which the uid gap is counted.
@@ -64,8 +68,8 @@ impl HistoryEnd {
 }
 
 impl RestorePlan {
-    /// Selects the tasks through `until_uid`, or through the end of the archive. Keys that were
-    /// revoked later stay revoked. Fails if the backup once had a selected task that it now lacks.
+    /// Selects the tasks through `until_uid`, or through the end of the archive, and the newest keys
+    /// that are not younger. Fails if the backup once had a selected task that it now lacks.
     /// With `allows_missing_keys`, the newest generation's API keys replace a missing record of them.
     pub fn new(
         catalog: BackupCatalog,
@@ -80,7 +84,7 @@ impl RestorePlan {
         let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
             until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
         })?;
-        let timeline = tasks.clone();
+        let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
         loop {
             let (task, engine_version) = match tasks.read_next_task(until_uid) {
                 Ok(Some(task)) => task,
@@ -91,7 +95,17 @@ impl RestorePlan {
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
             state.recover_task(replay, task.record, task.summary);
         }
-        let newest_keys = match catalog.read_api_keys()? {
+        let stored_keys = catalog.read_api_keys()?;
+        // A writer stores the keys before the generation or the batches that it has read with them.
+        let manifest = &timeline.generation.manifest;
+        let mut revocations_known_until = match (&stored_keys, backup_end) {
+            (None, _) => generation_timestamp,
+            (Some(_), end) => end.map_or(state.last_timestamp(), |end| end.timestamp_micros),
+        };
+        if !manifest.is_stale {
+            revocations_known_until = revocations_known_until.max(manifest.started_at);
+        }
+        let newest_keys = match stored_keys {
             None if allows_missing_keys => {
                 Some(ApiKeys::from_state(&Timeline::open(&catalog, |_| true)?.1))
             }
@@ -105,6 +119,8 @@ impl RestorePlan {
             }
             keys => keys,
         };
+        let key_timestamp = newest_keys.as_ref().and_then(|keys| keys.last_timestamp);
+        revocations_known_until = revocations_known_until.max(key_timestamp.unwrap_or(0));
         if let Some(ApiKeys { mut keys, .. }) =
             newest_keys.filter(|keys| keys.revision > state.api_key_revision())
         {
@@ -114,7 +130,7 @@ impl RestorePlan {
         let history_end = backup_end
             .filter(|end| end.unused_uid >= state.next_task_uid())
             .unwrap_or_else(|| HistoryEnd::from_state(&state));
-        Ok(Self { catalog, timeline, state, history_end })
+        Ok(Self { catalog, timeline, state, history_end, revocations_known_until })
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
@@ -184,6 +200,8 @@ pub struct StoppedNode {
     pub engine: Arc<dyn IndexEngine>,
     /// The first uid of the new cluster. `None` derives it from the age of the state.
     pub next_task_uid: Option<TaskUid>,
+    /// The API keys that the new cluster must not have.
+    pub excluded_key_uids: Vec<String>,
 }
 
 impl StoppedNode {
@@ -194,7 +212,9 @@ impl StoppedNode {
         plan: RestorePlan,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
-        let RestorePlan { catalog, mut timeline, state, history_end } = plan;
+        let RestorePlan { catalog, mut timeline, mut state, history_end, revocations_known_until } =
+            plan;
+        self.remove_excluded_keys(&mut state)?;
         let next_task_uid = self.select_next_task_uid(&state, history_end)?;
         timeline.install_checkpoint(&*self.engine, &report_progress)?;
         let payloads = self.open_payload_store().await?;
@@ -217,7 +237,8 @@ impl StoppedNode {
             }
         }
         let position = manifest.checkpoint.map(|checkpoint| checkpoint.position);
-        self.found_from_state(state, position, &payloads, next_task_uid).await
+        let report = self.found_from_state(state, position, &payloads, next_task_uid).await?;
+        Ok(RecoveryReport { revocations_known_until, ..report })
     }
 
     /// Founds a cluster from this node's own log, checkpoint and payloads. `others_use_join` means
@@ -235,11 +256,13 @@ impl StoppedNode {
         if !others_use_join {
             check_old_founders(&self.config, &old_members)?;
         }
+        let revocations_known_until = state.last_timestamp();
         PeerKeys::remove_deleted_keys(
             &*self.runtime.disk,
             &self.config.data_directory,
             &mut state,
         )?;
+        self.remove_excluded_keys(&mut state)?;
         let position = self.engine.load_committed_state()?;
         // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
         let unlisted_task_uids = position
@@ -248,7 +271,23 @@ impl StoppedNode {
         let next_task_uid = self.select_next_task_uid(&state, HistoryEnd::from_state(&state))?;
         let payloads = self.open_payload_store().await?;
         let report = self.found_from_state(state, position, &payloads, next_task_uid).await?;
-        Ok(RecoveryReport { unlisted_task_uids, ..report })
+        Ok(RecoveryReport { unlisted_task_uids, revocations_known_until, ..report })
+    }
+
+    /// Refuses an unknown uid, because a typing error would leave the intended key valid.
+    fn remove_excluded_keys(&self, state: &mut TaskState) -> Result<(), BackupError> {
+        for uid in &self.excluded_key_uids {
+            if state.api_keys().all(|key| key.uid != *uid) {
+                return Err(BackupError::Unusable(format!(
+                    "`--without-key` is `{uid}`, and none of the keys to recover has that uid"
+                )));
+            }
+        }
+        if !self.excluded_key_uids.is_empty() {
+            let kept = state.api_keys().filter(|key| !self.excluded_key_uids.contains(&key.uid));
+            state.replace_api_keys(kept.cloned().collect());
+        }
+        Ok(())
     }
 
     async fn open_payload_store(&self) -> Result<PayloadStore, PayloadError> {
@@ -314,6 +353,8 @@ impl StoppedNode {
             failed_task_uids,
             dependent_task_uids,
             unlisted_task_uids: 0..0,
+            api_keys: state.api_keys().cloned().collect(),
+            revocations_known_until: 0,
         };
         found_cluster(&self.config, &self.runtime, state).await.map_err(|source| {
             BackupError::Io { path: self.config.data_directory.clone(), source }

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
+use lockstep_tasks::ApiKey;
+use lockstep_types::TimestampMicros;
 
 use super::backup::{create_directory_parser, lock_for_reading, open_catalog};
 use super::create_progress_bar;
@@ -28,6 +30,9 @@ pub struct RecoveryOptions {
     /// Required on a node that the founders do not list in `--peers`
     #[arg(long)]
     others_use_join: bool,
+    /// Leave out this API key, which was revoked after the recovered state. May be repeated
+    #[arg(long = "without-key", value_name = "UID", value_delimiter = ',')]
+    excluded_key_uids: Vec<String>,
     #[command(flatten)]
     node: ServeOptions,
 }
@@ -51,6 +56,7 @@ pub struct RestoreOptions {
 fn open_stopped_node(
     config: NodeConfig,
     next_task_uid: Option<u64>,
+    excluded_key_uids: Vec<String>,
     lock_directory: fn(&Path) -> Result<DataDirectoryLock>,
 ) -> Result<StoppedNode> {
     let NodeConfig { cluster, engine, .. } = config;
@@ -60,7 +66,13 @@ fn open_stopped_node(
     let engine = Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?;
     // No service is offered on this listener.
     let runtime = create_runtime(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, None)?;
-    Ok(StoppedNode { config: cluster, runtime, engine: Arc::new(engine), next_task_uid })
+    Ok(StoppedNode {
+        config: cluster,
+        runtime,
+        engine: Arc::new(engine),
+        next_task_uid,
+        excluded_key_uids,
+    })
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -73,7 +85,12 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
         RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
     let is_separate = !recovery.others_use_join && plan.check_old_founders(&config.cluster)?;
     let progress = create_progress_bar(plan.count_bytes())?;
-    let node = open_stopped_node(config, recovery.next_task_uid, begin_restore)?;
+    let node = open_stopped_node(
+        config,
+        recovery.next_task_uid,
+        recovery.excluded_key_uids,
+        begin_restore,
+    )?;
     let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
     progress.finish_and_clear();
     let report = result.context("the restore failed")?;
@@ -97,7 +114,12 @@ pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
         "--data-dir {} holds no data",
         data_directory.display()
     );
-    let node = open_stopped_node(config, options.next_task_uid, lock_data_directory)?;
+    let node = open_stopped_node(
+        config,
+        options.next_task_uid,
+        options.excluded_key_uids,
+        lock_data_directory,
+    )?;
     print_report(&node.recover_cluster(options.others_use_join).await?);
     inherit_directory_owner(data_directory)
 }
@@ -112,6 +134,23 @@ fn format_task_uids(uids: impl Iterator<Item = u64>) -> String {
     Vec::from_iter(runs).join(", ")
 }
 
+fn print_api_keys(keys: &[ApiKey], revocations_known_until: TimestampMicros) {
+    if keys.is_empty() {
+        return;
+    }
+    println!("These API keys are valid in the new cluster:");
+    for ApiKey { uid, name, actions, indexes, .. } in keys {
+        let name = name.as_deref().unwrap_or_default();
+        println!("  {uid} {name:?}: actions {actions:?}, indexes {indexes:?}");
+    }
+    let time =
+        jiff::Timestamp::from_microsecond(revocations_known_until as i64).unwrap_or_default();
+    println!(
+        "Revocations are known until {time}. If one of these keys was revoked later, repeat this \
+         command with `--without-key UID`, or delete the key before clients reach the cluster."
+    );
+}
+
 fn print_report(report: &RecoveryReport) {
     let RecoveryReport {
         last_task_uid,
@@ -119,6 +158,8 @@ fn print_report(report: &RecoveryReport) {
         failed_task_uids,
         dependent_task_uids,
         unlisted_task_uids,
+        api_keys,
+        revocations_known_until,
     } = report;
     match last_task_uid {
         Some(uid) => println!("Recovered tasks up to {uid}."),
@@ -137,6 +178,7 @@ fn print_report(report: &RecoveryReport) {
         println!("The indexes include these tasks, which will not be listed: {uids}.");
     }
     println!("Tasks from {} on may have been lost. The next task gets uid {}.", gap.start, gap.end);
+    print_api_keys(api_keys, *revocations_known_until);
     println!(
         "Stop every other node and empty its data directory. Then start this node with \
          `lockstep serve`, and the others after it. A node with `--join` needs the address of a \

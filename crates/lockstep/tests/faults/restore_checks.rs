@@ -1,7 +1,15 @@
 //! What the backup commands refuse, and what a restore reports.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use lockstep_verify::Method;
+use serde_json::json;
 use tokio::process::Command;
+
+use crate::disaster_recovery::run_on_data_directory;
+use crate::forked_history::add_parts;
+use crate::undo::*;
+use crate::undo_outcomes::take_backup;
 
 #[tokio::test]
 async fn backup_commands_refuse_a_url_and_create_nothing() -> Result<()> {
@@ -16,5 +24,46 @@ async fn backup_commands_refuse_a_url_and_create_nothing() -> Result<()> {
         }
     }
     assert_eq!(std::fs::read_dir(&working_directory)?.count(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn recovery_lists_its_keys_and_leaves_out_those_that_were_revoked_later() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let mut uids = Vec::new();
+    for name in ["revoked", "kept"] {
+        let key = json!({"name": name, "actions": ["*"], "indexes": ["*"], "expiresAt": null});
+        let key = client.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+        uids.push(key["uid"].as_str().context("the key has no `uid`")?.to_owned());
+    }
+    add_parts(&cluster, 0, 0..1).await?;
+    let started_at = Timestamp::now();
+    take_backup(&cluster, 0).await?;
+    let revoked_at = Timestamp::now();
+    let key_paths = Vec::from_iter(uids.iter().map(|uid| format!("/keys/{uid}")));
+    client.build_request(Method::DELETE, &key_paths[0]).send().await?.error_for_status()?;
+
+    cluster.wipe_disk(0)?;
+    let output = run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    assert!(output.contains(&format!("{} \"revoked\"", uids[0])), "{output}");
+    let (_, rest) = output.split_once("Revocations are known until ").context(output.clone())?;
+    let known_until: Timestamp = rest.split_once(". ").context(output.clone())?.0.parse()?;
+    assert!((started_at..revoked_at).contains(&known_until), "{output}");
+
+    for command in [["cluster", "recover"], ["restore", &path]] {
+        if command[0] == "restore" {
+            cluster.wipe_disk(0)?;
+        }
+        let mistyped = [command, ["--without-key", &uids[0][1..]]].concat();
+        let error = run_on_data_directory(&cluster, 0, &mistyped).await.unwrap_err();
+        assert!(error.to_string().contains("none of the keys to recover"), "{error}");
+        let command = [command, ["--without-key", &uids[0]]].concat();
+        let output = run_on_data_directory(&cluster, 0, &command).await?;
+        assert!(!output.contains(&uids[0]) && output.contains(&uids[1]), "{output}");
+        cluster.verify_convergence().await?;
+        assert_eq!(client.get(&key_paths[0]).await?.status, 404);
+        assert_eq!(client.get(&key_paths[1]).await?.status, 200);
+    }
     Ok(())
 }
