@@ -134,7 +134,7 @@ impl RestorePlan {
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
-    /// Returns whether `config` describes a separate cluster, which they need not find.
+    /// Returns `true` instead if its `--peers` names none of the old members.
     pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<bool, BackupError> {
         // With `--until-task`, the newest generation is not needed, and may be damaged.
         let newest = self.catalog.find_newest_generation().ok().flatten();

@@ -30,7 +30,7 @@ fn find_independent_founders<'a>(
     })
 }
 
-/// Returns whether `config` describes a separate cluster, which the old members will not join.
+/// Returns whether the `--peers` of `config` names none of the old members.
 pub(super) fn check_old_founders(
     config: &ClusterConfig,
     old_members: &[Member],

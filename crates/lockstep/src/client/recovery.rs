@@ -49,6 +49,10 @@ pub struct RestoreOptions {
     /// that were revoked after it
     #[arg(long)]
     allow_missing_api_keys: bool,
+    /// Confirm that the old nodes will not join this copy. Required, unless they use `--join`, if
+    /// `--peers` names none of them
+    #[arg(long, conflicts_with = "others_use_join")]
+    separate_cluster: bool,
     #[command(flatten)]
     recovery: RecoveryOptions,
 }
@@ -77,13 +81,28 @@ fn open_stopped_node(
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { backup_directory, until_task, allow_missing_api_keys, recovery } = options;
+    let RestoreOptions {
+        backup_directory,
+        until_task,
+        allow_missing_api_keys,
+        separate_cluster,
+        recovery,
+    } = options;
     let config = recovery.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
     let _lock = lock_for_reading(&backup_directory)?;
     let plan =
         RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
-    let is_separate = !recovery.others_use_join && plan.check_old_founders(&config.cluster)?;
+    // The node may have joined after the backup, which then does not know it.
+    let has_new_names = !recovery.others_use_join && plan.check_old_founders(&config.cluster)?;
+    ensure!(
+        separate_cluster || !has_new_names,
+        "`--peers` names no node that the backup knows, so those nodes would form a second, empty \
+         cluster. To replace the old cluster, add `--join {}` to the `serve` command of each, and \
+         repeat this command with `--others-use-join`. For a copy that they will not join, add \
+         `--separate-cluster`",
+        config.cluster.get_own_address()
+    );
     let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(
         config,
@@ -97,12 +116,6 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     inherit_directory_owner(data_directory)?;
     finish_restore(data_directory)?;
     print_report(&report);
-    if is_separate {
-        println!(
-            "This is a separate cluster: its `--peers` names no node that the backup knows. Those nodes \
-             join it only with `--join`. Emptied and started without it, they form a second cluster."
-        );
-    }
     Ok(())
 }
 

@@ -264,8 +264,8 @@ async fn recovered_files_belong_to_the_owner_of_the_data_directory() -> Result<(
     if rustix::process::geteuid().is_root() {
         chown(&data_path, Some(NOBODY_UID), None)?;
     }
-    for command in [["restore", &backup_path], ["cluster", "recover"]] {
-        cluster.run_command(&[command, ["--data-dir", &data_path]].concat()).await?;
+    for command in [&["restore", &backup_path, "--separate-cluster"][..], &["cluster", "recover"]] {
+        cluster.run_command(&[command, &["--data-dir", &data_path]].concat()).await?;
         for entry in walkdir::WalkDir::new(&data_path) {
             let entry = entry?;
             assert_eq!(entry.metadata()?.uid(), fs::metadata(&data_path)?.uid(), "{entry:?}");

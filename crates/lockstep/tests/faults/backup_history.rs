@@ -251,19 +251,14 @@ async fn restore_knows_a_member_that_joined_after_the_generation() -> Result<()>
     assert_restore_is_refused_on_joined_node(cluster, joined).await
 }
 
-/// The command has the inputs of a separate copy (journal/bug-recovery-on-joined-node.md).
 #[tokio::test]
-#[should_panic(expected = "the restore was accepted")]
-async fn restore_knows_a_member_that_joined_after_a_backup_without_an_archive() {
-    let run_scenario = async || {
-        let mut cluster = start_cluster(3).await?;
-        cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
-        take_backup(&cluster, 0).await?;
-        let joined = cluster.join_node(0, &[])?;
-        cluster.wait_until_all_vote().await?;
-        assert_restore_is_refused_on_joined_node(cluster, joined).await
-    };
-    run_scenario().await.unwrap();
+async fn restore_knows_a_member_that_joined_after_a_backup_without_an_archive() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    take_backup(&cluster, 0).await?;
+    let joined = cluster.join_node(0, &[])?;
+    cluster.wait_until_all_vote().await?;
+    assert_restore_is_refused_on_joined_node(cluster, joined).await
 }
 
 async fn assert_restore_is_refused_on_joined_node(
@@ -283,18 +278,26 @@ async fn assert_restore_is_refused_on_joined_node(
 }
 
 #[tokio::test]
-async fn only_a_restore_under_new_names_reports_a_separate_cluster() -> Result<()> {
+async fn only_a_restore_under_new_names_needs_a_confirmation() -> Result<()> {
     let mut cluster = start_cluster(1).await?;
     cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
     take_backup(&cluster, 0).await?;
     cluster.wipe_disk(0)?;
     let path = get_backup_path(&cluster);
-    for (name, expected) in [(cluster.get_name(0), false), ("copy".into(), true)] {
+    for (name, flag, is_accepted) in [
+        (&*cluster.get_name(0), None, true),
+        ("refused", None, false),
+        ("copy", Some("--separate-cluster"), true),
+        ("successor", Some("--others-use-join"), true),
+    ] {
         let peers = format!("--peers={name}={}", cluster.get_peer_address(0));
         let directory = format!("{path}-{name}");
-        let restore = ["restore", &path, "--name", &name, &peers, "--data-dir", &directory];
-        let output = cluster.run_command(&restore).await?;
-        assert_eq!(output.contains("This is a separate cluster"), expected, "{output}");
+        let mut restore = vec!["restore", &path, "--name", name, &peers, "--data-dir", &directory];
+        restore.extend(flag);
+        let error = cluster.run_command(&restore).await.err();
+        assert_eq!(error.is_none(), is_accepted, "{error:?}");
+        assert_eq!(Path::new(&directory).exists(), is_accepted);
+        assert!(error.is_none_or(|error| error.to_string().contains("--separate-cluster")));
     }
     Ok(())
 }
