@@ -3,7 +3,8 @@
 //! A forked history keeps the cluster id and reuses the uids of the tasks and batches that it has
 //! lost. A task is therefore identified by its uid and its timestamp, and a batch by its digest.
 //! The cluster eventually deletes both, so the directory records a detected fork, and its last tasks
-//! are also compared with the first task of each term.
+//! are also compared with the first task of each term. A directory is continued only if one of these
+//! comparisons proves that the cluster has its last task.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -36,10 +37,16 @@ pub fn is_task_in_history(
         Some(actual) => actual == enqueued_at,
         None => {
             uid < state.next_task_uid()
+                && has_term_starts_since(state, uid)
                 && !contradicts_term_starts(state, uid, enqueued_at)
                 && !catalog.has_recorded_fork()?
         }
     })
+}
+
+/// Whether `state` has the first task of every term in which a fork could have lost the task `uid`.
+fn has_term_starts_since(state: &TaskState, uid: TaskUid) -> bool {
+    state.list_term_starts().next().is_some_and(|(oldest_uid, _)| oldest_uid <= uid)
 }
 
 /// Within one history, task uids and timestamps increase together.
@@ -70,6 +77,13 @@ impl LastTasks {
     /// Also reads the last task of the archive. A damaged archive must not prevent a new generation.
     pub fn from_directory(catalog: &BackupCatalog) -> Result<Self, BackupError> {
         let Self { catalog, mut tasks, api_keys } = Self::from_generation(catalog)?;
+        // Before release 0.3.0, only the task state of a generation had the timestamp.
+        if let [(_, enqueued_at @ None)] = &mut tasks[..]
+            && let Some(Generation { manifest, .. }) = catalog.find_newest_generation()?
+            && let Ok(task_state) = catalog.directory.read_file(manifest.task_state)
+        {
+            *enqueued_at = Generation::new(manifest, (*task_state).as_ref())?.0.last_enqueued_at;
+        }
         let batch = catalog.read_last_batch().ok().flatten();
         let task = batch.and_then(|mut batch| batch.tasks.pop());
         tasks.extend(task.map(|task| (task.replay.uid, get_enqueued_at(&task.replay))));
@@ -135,6 +149,21 @@ impl LastTasks {
         Ok(())
     }
 
+    /// Fails unless the checks above had something to compare the newest task with.
+    fn check_evidence(&self, state: &TaskState) -> Result<(), BackupError> {
+        let newest = self.tasks.iter().max_by_key(|(uid, time)| (time.is_some(), *uid));
+        let Some(&(uid, expected)) = newest else { return Ok(()) };
+        let is_known = find_enqueued_at(state, uid).is_some() || has_term_starts_since(state, uid);
+        // `check_tasks` has accepted the first case only for a stale state.
+        if uid >= state.next_task_uid() || (expected.is_some() && is_known) {
+            return Ok(());
+        }
+        Err(BackupError::Unusable(format!(
+            "the task history cannot show that the cluster still has task {uid} of this directory, \
+             and so that it has not forked; keep this directory, and continue in a new one"
+        )))
+    }
+
     /// Checks the cluster's task state. After a recorded fork, `state` must hold the last task of the
     /// directory, as it does once the original disks are back. That clears the record.
     pub fn check_state(&self, state: &TaskState, is_stale: bool) -> Result<(), BackupError> {
@@ -143,7 +172,7 @@ impl LastTasks {
         self.check_term_starts(state)?;
         self.check_api_keys(&ApiKeys::from_state(state), is_stale)?;
         if !self.catalog.has_recorded_fork()? {
-            return Ok(());
+            return self.check_evidence(state);
         }
         if let Some(&(uid, expected)) = self.tasks.iter().max()
             && expected.and(find_enqueued_at(state, uid)).is_none()

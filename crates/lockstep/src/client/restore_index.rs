@@ -316,8 +316,8 @@ impl IndexRestore<'_> {
             );
             ensure!(
                 self.has_last_task(timeline).await?,
-                "the cluster has lost tasks of the backup: its history has forked, so later tasks \
-                 cannot be replayed; {advice}"
+                "the cluster lacks the last task of the backup: its history has forked, or is too \
+                 short to rule that out, so later tasks cannot be replayed; {advice}"
             );
             ensure!(
                 first_retained_uid <= next_uid,

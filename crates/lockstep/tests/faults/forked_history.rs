@@ -143,13 +143,12 @@ async fn fork_in_cluster_version_2() -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// A known issue: see `journal/bug-backup-accepts-fork-of-version-2.md`.
 #[tokio::test]
-#[should_panic(expected = "the backup accepts the fork")]
-async fn backup_detects_a_fork_of_cluster_version_2_whose_tasks_are_deleted() {
-    let cluster = fork_in_cluster_version_2().await.unwrap();
+async fn backup_detects_a_fork_of_cluster_version_2_whose_tasks_are_deleted() -> Result<()> {
+    let cluster = fork_in_cluster_version_2().await?;
     let error = take_backup(&cluster, 0).await.expect_err("the backup accepts the fork");
-    assert!(error.to_string().contains("history has forked"), "{error}");
+    assert!(error.to_string().contains("cannot show that the cluster still has task"), "{error}");
+    Ok(())
 }
 
 /// Release 0.2.0 adds a generation of the new history to the directory of the lost one.

@@ -6,6 +6,7 @@ use lockstep_verify::Method;
 use serde_json::json;
 use tokio::process::Command;
 
+use crate::catalog::{RETENTION_FLOOR, wait_for_status_number};
 use crate::disaster_recovery::run_on_data_directory;
 use crate::forked_history::add_parts;
 use crate::undo::*;
@@ -66,4 +67,17 @@ async fn recovery_lists_its_keys_and_leaves_out_those_that_were_revoked_later() 
         assert_eq!(client.get(&key_paths[1]).await?.status, 200);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn backup_continues_a_directory_whose_last_task_has_left_the_history() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    add_parts(&cluster, 0, 0..2).await?;
+    take_backup(&cluster, 0).await?;
+    cluster.restart_node(0)?;
+    cluster.verify_convergence().await?;
+    let client = cluster.get_client(0);
+    let uid = client.run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
+    wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > uid).await?;
+    take_backup(&cluster, 0).await
 }
