@@ -51,6 +51,8 @@ pub struct RestorePlan {
     timeline: Timeline,
     state: TaskState,
     history_end: HistoryEnd,
+    /// Whether the backup's tasks after those of `state` are unreadable, so that its end is unknown.
+    has_later_damage: bool,
     revocations_known_until: TimestampMicros,
 }
 
@@ -76,10 +78,12 @@ impl RestorePlan {
         until_uid: Option<TaskUid>,
         allows_missing_keys: bool,
     ) -> Result<Self, BackupError> {
-        // Every `until_uid` counts the uid gap from the same task. Later files may be damaged.
-        let backup_end = until_uid
-            .and_then(|_| Self::new(catalog.clone(), None, true).ok())
-            .map(|plan| plan.history_end);
+        // Every `until_uid` counts the uid gap from the same task.
+        let whole_plan = until_uid.map(|_| Self::new(catalog.clone(), None, true));
+        let (backup_end, has_later_damage) = match whole_plan.transpose() {
+            Ok(plan) => (plan.map(|plan| plan.history_end), false),
+            Err(_) => (None, true),
+        };
         let recorded_uid = catalog.read_recorded_task_uid()?;
         let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
             until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
@@ -130,7 +134,14 @@ impl RestorePlan {
         let history_end = backup_end
             .filter(|end| end.unused_uid >= state.next_task_uid())
             .unwrap_or_else(|| HistoryEnd::from_state(&state));
-        Ok(Self { catalog, timeline, state, history_end, revocations_known_until })
+        Ok(Self {
+            catalog,
+            timeline,
+            state,
+            history_end,
+            has_later_damage,
+            revocations_known_until,
+        })
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
@@ -212,10 +223,23 @@ impl StoppedNode {
         plan: RestorePlan,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
-        let RestorePlan { catalog, mut timeline, mut state, history_end, revocations_known_until } =
-            plan;
+        let RestorePlan {
+            catalog,
+            mut timeline,
+            mut state,
+            history_end,
+            has_later_damage,
+            revocations_known_until,
+        } = plan;
         self.remove_excluded_keys(&mut state)?;
         let next_task_uid = self.select_next_task_uid(&state, history_end)?;
+        if has_later_damage && self.next_task_uid.is_none() {
+            return Err(BackupError::Unusable(format!(
+                "the backup is damaged after `--until-task`, so the uids that are in use are \
+                 unknown; add `--next-task-uid {next_task_uid}`, or a higher uid if the old cluster \
+                 or an earlier restore may have reached it"
+            )));
+        }
         timeline.install_checkpoint(&*self.engine, &report_progress)?;
         let payloads = self.open_payload_store().await?;
         let Generation { manifest, last_task_uid, .. } = timeline.generation.clone();

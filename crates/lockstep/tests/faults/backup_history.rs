@@ -11,7 +11,7 @@ use tokio::process::Command;
 
 use crate::catalog::*;
 use crate::create_options;
-use crate::disaster_recovery::run_on_data_directory;
+use crate::disaster_recovery::{parse_number_after, run_on_data_directory};
 use crate::undo::*;
 use crate::undo_outcomes::{pin_tasks, read_ids, take_backup, undo_tasks};
 
@@ -30,6 +30,20 @@ pub async fn wait_for_records(
         Ok(paths)
     })
     .await
+}
+
+/// Restores node 0 with the `--next-task-uid` that the refusal of `until_uid` alone suggests.
+pub async fn restore_before_damage(cluster: &Cluster, until_uid: &str) -> Result<()> {
+    let path = get_backup_path(cluster);
+    let mut restore = vec!["restore", &path, "--until-task", until_uid];
+    let error = run_on_data_directory(cluster, 0, &restore).await.unwrap_err();
+    let next_uid = parse_number_after(&error.to_string(), "add `--next-task-uid ")?;
+    assert!(next_uid > until_uid.parse::<u64>()? + 1_000_000);
+    let next_uid = next_uid.to_string();
+    restore.extend(["--next-task-uid", &next_uid]);
+    let output = run_on_data_directory(cluster, 0, &restore).await?;
+    assert!(output.contains(&format!("The next task gets uid {next_uid}.")), "{output}");
+    Ok(())
 }
 
 #[tokio::test]
@@ -60,7 +74,7 @@ async fn restore_refuses_a_backup_with_a_missing_or_damaged_record() -> Result<(
         fs::write(file, content)?;
     }
     fs::remove_file(&files[2])?;
-    run_on_data_directory(&cluster, 0, &["restore", &path, "--until-task", &advised_uid]).await?;
+    restore_before_damage(&cluster, &advised_uid).await?;
     cluster.verify_convergence().await?;
     assert_eq!(read_ids(&client).await?, [0, 1]);
     Ok(())

@@ -28,7 +28,7 @@ pub async fn run_on_data_directory(
         .await
 }
 
-fn parse_number_after(output: &str, prefix: &str) -> Result<u64> {
+pub fn parse_number_after(output: &str, prefix: &str) -> Result<u64> {
     let (_, rest) =
         output.split_once(prefix).with_context(|| format!("no `{prefix}` in {output}"))?;
     Ok(rest.chars().take_while(char::is_ascii_digit).collect::<String>().parse()?)

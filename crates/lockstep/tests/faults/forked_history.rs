@@ -7,6 +7,7 @@ use lockstep_verify::{Cluster, Method, wait_until};
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::backup_history::restore_before_damage;
 use crate::catalog::*;
 use crate::create_options;
 use crate::disaster_recovery::run_on_data_directory;
@@ -174,10 +175,9 @@ async fn restore_applies_no_archive_of_another_history() -> Result<()> {
     std::fs::rename(format!("{path}-lost/archive"), format!("{path}/archive"))?;
 
     cluster.wipe_disk(0)?;
-    let restore = ["restore", &path, "--until-task", &last_uid];
-    let error = run_on_data_directory(&cluster, 0, &restore[..2]).await.unwrap_err();
+    let error = run_on_data_directory(&cluster, 0, &["restore", &path]).await.unwrap_err();
     assert!(error.to_string().contains(&format!("add `--until-task {last_uid}`")), "{error}");
-    run_on_data_directory(&cluster, 0, &restore).await?;
+    restore_before_damage(&cluster, &last_uid).await?;
     cluster.verify_convergence().await?;
     assert_eq!(read_ids(&cluster.get_client(0)).await?, [0, 20, 21]);
     Ok(())
