@@ -6,7 +6,7 @@
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
 //! | `api-keys` | The newest API keys that any backup has seen |
-//! | `owner` | The cluster of all these, the id of the archive's pin, a task that they reach, the last members, and a detected fork |
+//! | `owner` | The cluster of all these, the id of the archive's pin, their last task, the last members, and a detected fork |
 //!
 //! A record is written only after its files, and removed before them, so an interruption at any
 //! point leaves every remaining record whole.
@@ -37,6 +37,9 @@ struct Owner {
     /// The newest generation or archive file holds this task, which reveals the loss of that record.
     #[serde(default)]
     recorded_task_uid: Option<TaskUid>,
+    /// Whether no record holds a later task. Before release 0.4.0, only a new file was recorded.
+    #[serde(default)]
+    is_last_task_recorded: bool,
     /// The newest that the archive has seen.
     #[serde(default)]
     membership: Option<MemberList>,
@@ -103,6 +106,7 @@ impl BackupCatalog {
                 cluster_id,
                 pin_id: new_pin_id,
                 recorded_task_uid: None,
+                is_last_task_recorded: false,
                 membership: None,
                 has_forked: false,
             };
@@ -118,13 +122,21 @@ impl BackupCatalog {
         Ok(owner.and_then(|owner| owner.recorded_task_uid))
     }
 
-    /// Call this after writing the record that holds task `uid`.
-    fn record_task_uid(&self, uid: Option<TaskUid>) -> Result<(), BackupError> {
+    /// Whether the backup is known to have held no task from `uid` on, even in a damaged record.
+    pub(super) fn ends_before_task(&self, uid: TaskUid) -> Result<bool, BackupError> {
         let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
-        if let Some(owner) = owner.filter(|owner| owner.recorded_task_uid < uid) {
-            self.directory.write_record(OWNER_NAME, &Owner { recorded_task_uid: uid, ..owner })?;
-        }
-        Ok(())
+        Ok(owner.is_some_and(|it| it.is_last_task_recorded && it.recorded_task_uid < Some(uid)))
+    }
+
+    /// Call this after writing the record that holds task `uid`. With `is_last`, no earlier record
+    /// holds a later task than the recorded one.
+    fn record_task_uid(&self, uid: Option<TaskUid>, is_last: bool) -> Result<(), BackupError> {
+        let Some(mut owner) = self.directory.read_record::<Owner>(OWNER_NAME)? else {
+            return Ok(());
+        };
+        owner.recorded_task_uid = owner.recorded_task_uid.max(uid);
+        owner.is_last_task_recorded |= is_last;
+        self.directory.write_record(OWNER_NAME, &owner).map(drop)
     }
 
     pub(super) fn read_membership(&self) -> Result<Option<MemberList>, BackupError> {
@@ -224,7 +236,7 @@ impl BackupCatalog {
         let last_number = self.list_numbers(GENERATIONS_NAME)?.pop();
         let number = last_number.map_or(1, |number| number + u64::from(!is_repeated));
         self.directory.write_record(&format_record_name(GENERATIONS_NAME, number), generation)?;
-        self.record_task_uid(generation.last_task_uid)
+        self.record_task_uid(generation.last_task_uid, !generation.manifest.is_stale)
     }
 
     pub fn read_api_keys(&self) -> Result<Option<ApiKeys>, BackupError> {
@@ -262,26 +274,37 @@ impl BackupCatalog {
         Ok(self.directory.read_record(&name)?.unwrap_or_default())
     }
 
-    /// Passes `visit_batch` each archived batch from `first_uid` on. A corrupt file counts as a gap.
+    /// Returns `None` for a corrupt file, which counts as missing.
+    pub(super) fn read_intact_batches(
+        &self,
+        first_uid: BatchUid,
+    ) -> Result<Option<Vec<ArchivedBatch>>, BackupError> {
+        match self.read_archive_file(first_uid) {
+            Err(BackupError::Corrupt(_) | BackupError::Unsupported { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Passes `visit_batch` each archived batch from `first_uid` on.
     pub fn visit_archived_batches(
         &self,
         first_uid: BatchUid,
         mut visit_batch: impl FnMut(&ArchivedBatch),
     ) -> Result<(), BackupError> {
         for uid in self.list_archive_files(first_uid)? {
-            let batches = match self.read_archive_file(uid) {
-                Err(BackupError::Corrupt(_) | BackupError::Unsupported { .. }) => continue,
-                result => result?,
-            };
+            let batches = self.read_intact_batches(uid)?.unwrap_or_default();
             batches.iter().filter(|batch| batch.uid >= first_uid).for_each(&mut visit_batch);
         }
         Ok(())
     }
 
     pub(super) fn read_last_batch(&self) -> Result<Option<ArchivedBatch>, BackupError> {
-        let last_file =
-            self.list_numbers(ARCHIVE_NAME)?.pop().map(|uid| self.read_archive_file(uid));
-        Ok(last_file.transpose()?.and_then(|mut batches| batches.pop()))
+        for uid in self.list_numbers(ARCHIVE_NAME)?.into_iter().rev() {
+            if let Some(mut batches) = self.read_intact_batches(uid)? {
+                return Ok(batches.pop());
+            }
+        }
+        Ok(None)
     }
 
     pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
@@ -303,7 +326,7 @@ impl BackupCatalog {
         let mut hashes = BTreeSet::from_iter(files.map(|file| file.hash));
         let kept_uids = self.list_archive_files(first_uid)?;
         for uid in &kept_uids {
-            let batches = self.read_archive_file(*uid)?;
+            let batches = self.read_intact_batches(*uid)?.unwrap_or_default();
             let tasks = batches.iter().flat_map(|batch| &batch.tasks);
             hashes.extend(tasks.filter_map(ArchivedTask::get_payload_file).map(|file| file.hash));
         }
@@ -344,13 +367,12 @@ impl ArchiveWriter {
             content.clear();
         }
         let last_task_uid = last.tasks.last().map(|task| task.replay.uid);
-        let is_new_file = content.is_empty();
         content.extend(batches);
         let name = format_record_name(ARCHIVE_NAME, content[0].uid);
         if self.catalog.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES {
             self.open_batches = content;
         }
         self.end = end;
-        if is_new_file { self.catalog.record_task_uid(last_task_uid) } else { Ok(()) }
+        self.catalog.record_task_uid(last_task_uid, true)
     }
 }

@@ -93,7 +93,14 @@ impl RestorePlan {
             let (task, engine_version) = match tasks.read_next_task(until_uid) {
                 Ok(Some(task)) => task,
                 Ok(None) if until_uid.is_some() || state.last_task_uid() >= recorded_uid => break,
-                Ok(None) | Err(BackupError::Gap(_)) => return Err(build_gap_error(&state)),
+                Ok(None) | Err(BackupError::Gap(_)) => {
+                    let cause =
+                        "a file in archive/ or generations/ is missing, or was never written";
+                    return Err(build_gap_error(&state, cause));
+                }
+                Err(error @ (BackupError::Corrupt(_) | BackupError::Unsupported { .. })) => {
+                    return Err(build_gap_error(&state, &error.to_string()));
+                }
                 Err(error) => return Err(error),
             };
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
@@ -174,13 +181,12 @@ impl RestorePlan {
 }
 
 /// `state` has the tasks before the gap.
-fn build_gap_error(state: &TaskState) -> BackupError {
+fn build_gap_error(state: &TaskState, cause: &str) -> BackupError {
     let advice = state.last_task_uid().map_or(String::new(), |uid| {
         format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
     });
     BackupError::Unusable(format!(
-        "the backup has a gap at task {}: a file in archive/ or generations/ is missing, or was \
-         never written{advice}",
+        "the backup has a gap at task {}: {cause}{advice}",
         state.next_task_uid()
     ))
 }

@@ -67,6 +67,8 @@ pub struct Timeline {
     unfinished_uids: BTreeSet<TaskUid>,
     archived_tasks: VecDeque<(ArchivedTask, u32)>,
     archive_files: std::vec::IntoIter<BatchUid>,
+    /// A corrupt file after the last archived task that was read. It may hold the next task.
+    corrupt_file_uid: Option<BatchUid>,
     validator: ArchiveValidator,
     /// Whether the archive after `archived_tasks` belongs to another history.
     is_archive_forked: bool,
@@ -117,6 +119,7 @@ impl Timeline {
             catalog: catalog.clone(),
             validator: ArchiveValidator::new(&generation, &state),
             is_archive_forked: false,
+            corrupt_file_uid: None,
             last_task: generation.last_task_uid.zip(generation.last_enqueued_at),
             generation,
             next_task_uid,
@@ -156,7 +159,11 @@ impl Timeline {
             let Some(first_uid) = needs_file.then(|| self.archive_files.next()).flatten() else {
                 break;
             };
-            for batch in self.catalog.read_archive_file(first_uid)? {
+            let Some(batches) = self.catalog.read_intact_batches(first_uid)? else {
+                self.corrupt_file_uid = Some(first_uid);
+                continue;
+            };
+            for batch in batches {
                 if !self.validator.accept_batch(&batch) {
                     self.is_archive_forked = true;
                     // Up to its last task, only the generation is known to have its own history.
@@ -173,6 +180,11 @@ impl Timeline {
         let archived = self.archived_tasks.pop_front_if(is_next);
         if archived.is_some() {
             self.unfinished_uids.remove(&uid);
+            self.corrupt_file_uid = None;
+        } else if let Some(first_uid) = self.corrupt_file_uid.filter(|_| known.is_none())
+            && !self.catalog.ends_before_task(uid)?
+        {
+            self.catalog.read_archive_file(first_uid)?;
         }
         match (archived.or(known), until_uid) {
             (Some(task), _) => {

@@ -271,29 +271,3 @@ async fn second_restore_to_a_later_task_starts_at_a_higher_uid() -> Result<()> {
     assert!(first_uids[0] < first_uids[1], "{first_uids:?}");
     Ok(())
 }
-
-async fn back_up_after_archive_corruption() -> Result<()> {
-    let cluster = crate::undo::start_cluster(1).await?;
-    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
-    let mut follower = crate::undo::spawn_follower(&cluster, &client.url)?;
-    crate::undo::wait_for_archive(&cluster).await?;
-    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
-    crate::undo::wait_for_archive(&cluster).await?;
-    follower.kill().await?;
-    let entries = std::fs::read_dir(format!("{path}/archive"))?.flatten();
-    let files =
-        entries.filter_map(|it| Some((it.file_name().to_str()?.parse::<u64>().ok()?, it.path())));
-    cluster.flip_bit(&files.max().context("the archive is empty")?.1, 1)?;
-    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..2)).await?;
-    let result = cluster
-        .run_command(&["backup", &path, "--url", &client.url, "--keep-generations", "1"])
-        .await;
-    result.map(drop).context("the later backup fails")
-}
-
-/// A known issue: see `journal/bug-corrupt-last-archive-file.md`.
-#[tokio::test]
-#[should_panic(expected = "the later backup fails")]
-async fn corrupt_last_archive_file_fails_no_later_backup() {
-    back_up_after_archive_corruption().await.unwrap();
-}

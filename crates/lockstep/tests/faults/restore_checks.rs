@@ -2,15 +2,16 @@
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use lockstep_verify::Method;
+use lockstep_verify::{Cluster, Method};
 use serde_json::json;
 use tokio::process::Command;
 
+use crate::backup_history::wait_for_records;
 use crate::catalog::{RETENTION_FLOOR, wait_for_status_number};
 use crate::disaster_recovery::run_on_data_directory;
 use crate::forked_history::add_parts;
 use crate::undo::*;
-use crate::undo_outcomes::take_backup;
+use crate::undo_outcomes::{read_ids, take_backup};
 
 #[tokio::test]
 async fn backup_commands_refuse_a_url_and_create_nothing() -> Result<()> {
@@ -80,4 +81,65 @@ async fn backup_continues_a_directory_whose_last_task_has_left_the_history() -> 
     let uid = client.run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
     wait_for_status_number(&cluster, 0, RETENTION_FLOOR, |floor| floor > uid).await?;
     take_backup(&cluster, 0).await
+}
+
+/// Runs `backup --follow` while the parts `ids` are added.
+async fn archive_parts(cluster: &Cluster, ids: std::ops::Range<u64>) -> Result<()> {
+    let mut follower = spawn_follower(cluster, &cluster.get_client(0).url)?;
+    wait_for_archive(cluster).await?;
+    add_parts(cluster, 0, ids).await?;
+    wait_for_archive(cluster).await?;
+    Ok(follower.kill().await?)
+}
+
+async fn corrupt_last_archive_file(cluster: &Cluster) -> Result<()> {
+    let files = wait_for_records(cluster, "archive", 1).await?;
+    cluster.flip_bit(files.last().context("the archive is empty")?, 1).map(drop)
+}
+
+async fn restore_ids(cluster: &mut Cluster) -> Result<Vec<u64>> {
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(cluster, 0, &["restore", &get_backup_path(cluster)]).await?;
+    cluster.verify_convergence().await?;
+    read_ids(&cluster.get_client(0)).await
+}
+
+#[tokio::test]
+async fn corrupt_last_archive_file_fails_no_later_backup() -> Result<()> {
+    for follows in [false, true] {
+        let mut cluster = start_cluster(1).await?;
+        let (url, path) = (cluster.get_client(0).url, get_backup_path(&cluster));
+        archive_parts(&cluster, 0..1).await?;
+        corrupt_last_archive_file(&cluster).await?;
+        if follows {
+            archive_parts(&cluster, 1..2).await?;
+            wait_for_records(&cluster, "generations", 2).await?;
+        } else {
+            add_parts(&cluster, 0, 1..2).await?;
+            cluster.run_command(&["backup", &path, "--url", &url, "--keep-generations=1"]).await?;
+            assert_eq!(wait_for_records(&cluster, "generations", 1).await?.len(), 1);
+        }
+        assert_eq!(restore_ids(&mut cluster).await?, [0, 1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn corrupt_last_archive_file_fails_a_restore_only_if_no_generation_covers_it() -> Result<()> {
+    for is_covered in [true, false] {
+        let mut cluster = start_cluster(1).await?;
+        archive_parts(&cluster, 0..2).await?;
+        if is_covered {
+            take_backup(&cluster, 0).await?;
+        }
+        corrupt_last_archive_file(&cluster).await?;
+        match restore_ids(&mut cluster).await {
+            Ok(ids) => assert!(is_covered && ids == [0, 1], "{ids:?}"),
+            Err(error) => {
+                let message = error.to_string();
+                assert!(!is_covered && message.contains("is corrupt"), "{message}");
+            }
+        }
+    }
+    Ok(())
 }
