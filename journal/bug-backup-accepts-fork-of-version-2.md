@@ -16,3 +16,5 @@ every member must compute the same task state.
   directory of an upgraded cluster whose task history has moved on.
 
 **Test.** `backup_detects_a_fork_of_cluster_version_2_whose_tasks_are_deleted`, expected to fail.
+
+**Later.** [restore-checks.md](restore-checks.md) settles the open part.

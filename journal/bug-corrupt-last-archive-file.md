@@ -11,3 +11,5 @@
 **Test.** `corrupt_last_archive_file_fails_no_later_backup`, expected to fail.
 
 **Cost.** None.
+
+**Later.** [restore-checks.md](restore-checks.md) settles the open part.

@@ -44,3 +44,5 @@ Nothing that the membership change writes can help: it is either on a restored d
 | A counter or witness outside the disks | Needs hardware or a service that a cluster does not have |
 
 The proof needs all of S. [The cases with a voter or a flag that knows better](bug-image-from-before-growth.md) are fixed.
+
+**Later.** [unverified-quorum-timeout.md](unverified-quorum-timeout.md) settles the open part.

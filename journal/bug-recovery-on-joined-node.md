@@ -46,3 +46,5 @@ A second review found no safe default either. The old nodes are stopped in both 
 A required flag would refuse every restore onto new machines that 0.2.0 accepts. A separate copy must not attract the
 old nodes, so it cannot announce itself. `restore` now prints that it has created a separate cluster, and that the old
 nodes need `--join`. That is no fix. Test: `only_a_restore_under_new_names_reports_a_separate_cluster`.
+
+**Later.** [restore-checks.md](restore-checks.md) settles the open part.

@@ -11,3 +11,5 @@
 **Test.** `second_restore_to_a_later_task_starts_at_a_higher_uid`.
 
 **Cost.** `--until-task` also reads the newest generation's task state and the archive after it.
+
+**Later.** [restore-checks.md](restore-checks.md) settles the open part.

@@ -37,3 +37,5 @@ stops writes until an operator runs `trust-disk`. The default keeps progress, an
 
 **Tests.** `two_old_images_are_no_quorum_while_the_intact_voter_stays_down` is Y, and is expected to fail.
 `two_rebooted_voters_resume_with_two_lagging_ones_while_the_fifth_stays_down` is X.
+
+**Later.** [unverified-quorum-timeout.md](unverified-quorum-timeout.md) settles the open part.
