@@ -117,6 +117,7 @@ fn a_multi_line_cell_that_cannot_be_rows_is_accepted() {
         "Clamp, heavy\nsteel, zinc plated",
         "Pad\nSizes 8,10",
         "Pad, front\nceramic, low dust\nGolf, Polo, Passat",
+        "Pad, front\nceramic, low dust, quiet\nGolf, Polo, Passat",
         "\nPad, front\n",
         "\n",
     ] {
@@ -218,7 +219,8 @@ fn a_totals_label_with_the_form_of_a_product_is_no_document() {
             let file =
                 format!("name;id;stock\nPad;4711;{first}\nNut;4712;{second}\n;{label};{sum}\n;;\n");
             let message = upload_file(CSV, &file).expect_err(&file);
-            let readings = format!("line 4 is either the document `{label}`, or a row of totals");
+            let readings =
+                format!("`{label}` at line 4 is either the id of a document, or the label");
             assert!(message.contains(&readings), "{message}");
             assert_eq!(import_valid_rows(&file).unwrap().len(), 2);
             assert_eq!(upload_file(STRICT_CSV, &file).unwrap().len(), 3);
@@ -326,8 +328,9 @@ fn has_joined_rows(document: &Value) -> bool {
     let cells = ["id", "a", "b"].map(|name| document[name].as_str().unwrap());
     let row = cells.join(",");
     let ends_in_digit = |cell: &&str| cell.contains('\n') && cell.ends_with(char::is_numeric);
+    let is_prose = cells.iter().all(|cell| !cell.replace(", ", "").contains(','));
     row.lines().all(|line| line.split(',').count() >= cells.len())
-        && (row.lines().count() >= 3 || cells.iter().any(ends_in_digit))
+        && (cells.iter().any(ends_in_digit) || (row.lines().count() >= 3 && !is_prose))
 }
 
 #[test]

@@ -54,7 +54,7 @@ async fn an_import_with_two_readings_needs_strict_mode() -> Result<()> {
         (FORMULA_FILE, "--index formulas", "or a formula"),
         (FORMULA_FILE, "--index mapped --map ean=code", "or a formula"),
         (TRUNCATED_FEED, "--index parts --update --delete-missing", "has no line break"),
-        (TOTALS_FILE, "--index totals --map sku=id", "or a row of totals"),
+        (TOTALS_FILE, "--index totals --map sku=id", "a row of totals"),
     ] {
         shop.assert_refused(file, flags, expected_message).await?;
         let output = shop.import("a.csv", file, &format!("{flags} --csv-mode strict")).await?;

@@ -38,7 +38,7 @@ impl QuoteCheck {
                 return Some(describe_formula(cell, line));
             }
             if is_quoted {
-                if may_join_rows(cell, parser.delimiter, column, column_count) {
+                if may_join_rows(parser, cell, column) {
                     return Some(describe_joined_rows(cell, line));
                 }
                 if may_precede_inner_quote(cell) {
@@ -68,8 +68,10 @@ fn is_line_break(byte: &u8) -> bool {
 }
 
 /// Whether the quotes around `cell` may be text in two rows: each of its lines has enough
-/// delimiters for a row, and it has three lines or ends in a possible inch or ditto mark.
-fn may_join_rows(cell: &[u8], delimiter: u8, column: usize, column_count: usize) -> bool {
+/// delimiters for a row, and it ends in a possible inch or ditto mark, or has three lines and is no
+/// prose.
+fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
+    let (delimiter, column_count) = (parser.delimiter, parser.get_cell_count());
     let Some(first_length) = memchr::memchr2(b'\r', b'\n', cell) else { return false };
     let last_start = memchr::memrchr2(b'\r', b'\n', cell).unwrap_or(first_length) + 1;
     let inner_lines = cell[first_length..last_start].split(is_line_break);
@@ -79,6 +81,13 @@ fn may_join_rows(cell: &[u8], delimiter: u8, column: usize, column_count: usize)
             .chain([&cell[last_start..]]),
     );
     let count_delimiters = |line: &[u8]| memchr::memchr_iter(delimiter, line).count();
+    // Prose has a space after each delimiter, unlike the header and the row around it.
+    let is_prose = || {
+        let mut offsets = memchr::memchr_iter(delimiter, cell);
+        !parser.skips_space
+            && offsets.all(|offset| cell.get(offset + 1) == Some(&b' '))
+            && !parser.iterate_cell_bytes().any(|it| it.starts_with(b" ") && it != cell)
+    };
     // A ditto mark is a quote that is a whole cell.
     let is_boundary = |byte: Option<&u8>| byte.is_none_or(|byte| *byte == delimiter);
     let is_significant = |byte: &&u8| **byte != b' ' || delimiter == b' ';
@@ -90,7 +99,7 @@ fn may_join_rows(cell: &[u8], delimiter: u8, column: usize, column_count: usize)
         (has_ditto_mark || count_delimiters(first) >= following_count)
             && inner.iter().all(|line| count_delimiters(line) >= column_count - 1)
             && count_delimiters(last) >= column
-            && (!inner.is_empty()
+            && ((!inner.is_empty() && !is_prose())
                 || ends_with_size(last)
                 || is_boundary(last.iter().rfind(is_significant)))
     };

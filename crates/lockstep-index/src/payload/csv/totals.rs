@@ -75,8 +75,8 @@ impl TotalsCheck {
         {
             self.ambiguity = Some(Ambiguity {
                 readings: format!(
-                    "the row at line {line} is either the document `{id:.100}`, or a row of totals, \
-                     because its numbers are the sums of their columns"
+                    "`{id:.100}` at line {line} is either the id of a document, or the label of a row of \
+                     totals, because its numbers are the sums of their columns"
                 ),
                 correction: "remove the row",
             });
