@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use lockstep_fuzz::{FuzzEngine, INDEX_UID};
-use lockstep_index::PayloadValidator;
+use lockstep_ingest::payload::PayloadValidator;
 use lockstep_types::{DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
 
 static ENGINE: LazyLock<FuzzEngine> = LazyLock::new(FuzzEngine::default);

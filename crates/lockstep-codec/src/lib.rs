@@ -11,6 +11,7 @@ pub mod kernels;
 mod lanes;
 pub mod marks;
 pub mod packed;
+pub mod parallel;
 pub mod postings;
 pub mod row_kernels;
 pub mod sorted_arrays;

@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
 use lockstep_cluster::{ClientState, TaskRequest, WritePermit};
-use lockstep_index::PayloadValidator;
+use lockstep_ingest::payload::PayloadValidator;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};

@@ -1,4 +1,4 @@
-//! Payload parsing, segments, batch application, merges and checkpoints.
+//! Text analysis, segments, batch application, merges and checkpoints.
 //!
 //! [`Engine`] applies batches of tasks and publishes an immutable [`Version`] after each one.
 //! Readers reach documents, text and columns through [`IndexView`] and [`SegmentView`].
@@ -7,7 +7,6 @@
 pub mod analysis;
 mod cache;
 mod checkpoint;
-mod document;
 mod engine;
 pub mod filter;
 mod layers;
@@ -15,8 +14,6 @@ pub mod limits;
 mod merge;
 mod migration;
 mod ordinal_map;
-mod parallel;
-mod payload;
 mod priority;
 mod publisher;
 mod rank_directory;
@@ -30,14 +27,12 @@ mod versioning;
 pub use cache::set_cache_budget;
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
+use lockstep_codec::parallel;
+use lockstep_ingest::{document, payload};
 use lockstep_storage as storage;
 pub use lockstep_storage::{FileStore, StorageLimits, catch_failures};
 pub use merge::MergePolicy;
 pub use ordinal_map::OrdinalMap;
-pub use payload::{
-    CharsetDecoder, PayloadHeader, PayloadRow, PayloadValidator, RowOptions, WriteContext,
-    convert_payload_to_ndjson, read_payload_rows, read_row_id, split_type_suffix,
-};
 use segment::schema;
 pub use segment::{FloorTable, SegmentView, columns, scalars, text};
 pub use settings::*;

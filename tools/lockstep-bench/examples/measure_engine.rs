@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use lockstep_bench::workload::{Catalog, Change, Update};
-use lockstep_index::{Engine, EngineOptions, PayloadValidator};
+use lockstep_index::{Engine, EngineOptions};
+use lockstep_ingest::payload::PayloadValidator;
 use lockstep_types::*;
 use rustix::time::{ClockId, clock_gettime};
 

@@ -4,7 +4,8 @@ use lockstep_cluster::TaskRequest;
 use lockstep_cluster::backup::{
     BackupLocation, CLIENT_VERSION_HEADER, ReplayRequest, encode_record, redirect_operation,
 };
-use lockstep_index::{PayloadValidator, SettingsPatch};
+use lockstep_index::SettingsPatch;
+use lockstep_ingest::payload::PayloadValidator;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{TaskOperation, UpdateBackups};
 use lockstep_types::{

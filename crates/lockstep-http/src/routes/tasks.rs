@@ -1,6 +1,6 @@
 //! Task reads (I5), cancelation and deletion.
 
-use lockstep_index::convert_payload_to_ndjson;
+use lockstep_ingest::payload::convert_payload_to_ndjson;
 use lockstep_tasks::{Page, ReplayTask, Task, TaskFilter, TaskOperation, TaskStatus, TaskType};
 use lockstep_types::{BatchUid, ErrorCode, IndexOperation, TaskUid};
 use schemars::JsonSchema;

@@ -1,7 +1,7 @@
 //! Payload formats, their errors and their limits.
 
-use lockstep_index::PayloadValidator;
 use lockstep_index::limits::*;
+use lockstep_ingest::payload::PayloadValidator;
 use lockstep_types::DocumentFormat::{self, Json, Ndjson};
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 use proptest::prelude::*;

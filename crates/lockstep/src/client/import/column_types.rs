@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail};
-use lockstep_index::{iterate_fields, parse_number_spelling, split_type_suffix, unescape_string};
+use lockstep_ingest::document::{iterate_fields, parse_number_spelling, unescape_string};
+use lockstep_ingest::payload::split_type_suffix;
 use serde_json::value::RawValue;
 
 use self::ValueKind::{Boolean, Code, Container, LiteralText, Number, Word};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use lockstep_index::{WriteContext, split_type_suffix};
+use lockstep_ingest::payload::{WriteContext, split_type_suffix};
 
 use super::ImportOptions;
 use super::column_types::infer_column_types;

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_index::{RowOptions, read_payload_rows, read_row_id};
+use lockstep_ingest::payload::{RowOptions, read_payload_rows, read_row_id};
 use lockstep_types::{ApiError, DocumentFormat};
 use reqwest::{Method, StatusCode};
 use serde_json::{Map, Value, json};

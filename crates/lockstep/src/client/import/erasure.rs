@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use lockstep_index::iterate_fields;
+use lockstep_ingest::document::iterate_fields;
 use serde_json::Value;
 
 use super::preview::iterate_pages;

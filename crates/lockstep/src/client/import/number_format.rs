@@ -1,6 +1,6 @@
 //! What the number format of a cell makes of its value: a code, a fraction, a date or nothing.
 
-use lockstep_index::parse_number_spelling;
+use lockstep_ingest::document::parse_number_spelling;
 
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lockstep_index::{
-    RawField, RowOptions, WriteContext, infer_primary_key, iterate_fields, read_payload_rows,
-    read_row_id, split_type_suffix, unescape_string,
+use lockstep_ingest::document::{RawField, infer_primary_key, iterate_fields, unescape_string};
+use lockstep_ingest::payload::{
+    RowOptions, WriteContext, read_payload_rows, read_row_id, split_type_suffix,
 };
 use lockstep_types::DocumentFormat;
 

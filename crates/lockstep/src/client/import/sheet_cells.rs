@@ -5,7 +5,7 @@ use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
-use lockstep_index::limits::MAX_PAYLOAD_BYTES;
+use lockstep_ingest::limits::MAX_PAYLOAD_BYTES;
 
 use super::hidden_cells::{HiddenCellMode, HiddenRanges};
 use super::number_format::{

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
-use lockstep_index::limits::MAX_PAYLOAD_BYTES;
+use lockstep_ingest::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
 use super::sheet_cells::{CodeColumns, SheetOptions};

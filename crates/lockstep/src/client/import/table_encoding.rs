@@ -2,9 +2,8 @@
 
 use std::borrow::Cow;
 
-use lockstep_index::{
-    RowOptions, WriteContext, iterate_fields, read_payload_rows, read_row_id, unescape_string,
-};
+use lockstep_ingest::document::{iterate_fields, unescape_string};
+use lockstep_ingest::payload::{RowOptions, WriteContext, read_payload_rows, read_row_id};
 use lockstep_types::DocumentFormat;
 
 use super::rows::Row;

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use calamine::Data;
-use lockstep_index::{parse_number_spelling, split_type_suffix};
+use lockstep_ingest::document::parse_number_spelling;
+use lockstep_ingest::payload::split_type_suffix;
 
 use super::sheet_cells::{CodeColumns, SheetCells, SheetOptions, format_cell, read_cells};
 

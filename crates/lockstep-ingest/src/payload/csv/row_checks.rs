@@ -5,7 +5,7 @@
 use lockstep_types::{ApiError, ErrorCode};
 
 use super::CsvRules;
-use crate::iterate_fields;
+use crate::document::iterate_fields;
 
 const TOTALS_LABELS: [&str; 13] = [
     "total",
@@ -88,7 +88,7 @@ fn is_totals_row(document: &str, id: &str, rules: CsvRules) -> bool {
     let label = id.split([':', '(']).next().unwrap_or(id).trim();
     let is_amount = |value: &str| {
         !value.contains(char::is_alphabetic)
-            || crate::parse_number_spelling(value.trim_matches('"')).is_some()
+            || crate::document::parse_number_spelling(value.trim_matches('"')).is_some()
             || (rules != CsvRules::Version2 && is_quantity(value.trim_matches('"')))
     };
     let has_totals_label = || match rules {
@@ -104,7 +104,7 @@ fn is_qualifier(word: &str) -> bool {
     let lowercase_word = word.trim_end_matches('.').to_lowercase();
     TOTALS_QUALIFIERS.split('|').any(|known| known == lowercase_word)
         || (!word.contains(char::is_numeric)
-            && crate::parse_number_spelling(&format!("1 {word}")).is_some())
+            && crate::document::parse_number_spelling(&format!("1 {word}")).is_some())
 }
 
 fn is_count(word: &str) -> bool {

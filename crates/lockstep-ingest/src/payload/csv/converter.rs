@@ -5,9 +5,9 @@ use serde_json::Value;
 use super::header::{Column, ColumnType, CsvHeader};
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
+use crate::document::{DecimalMark, NumberSpelling};
 use crate::document::{RawField, SyntaxError, is_json_number};
 use crate::payload::{check_document_size, decode_utf8};
-use crate::{DecimalMark, NumberSpelling};
 
 /// Converts the rows of one payload.
 #[derive(Default)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lockstep_index::{
+use lockstep_ingest::payload::{
     PayloadValidator, RowOptions, WriteContext, convert_payload_to_ndjson, read_payload_rows,
 };
 use lockstep_types::DocumentFormat;

@@ -28,7 +28,7 @@ const COMMON_DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// How a payload is read. A logged task keeps the rules of its batch's cluster version.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum CsvRules {
+pub enum CsvRules {
     Version2,
     Version3,
     /// Version 3 without `legacy_checks`.

@@ -14,12 +14,12 @@ mod validator;
 use std::ops::Range;
 
 pub use charset::CharsetDecoder;
-pub(crate) use documents::{DocumentPayload, PREFETCH_DISTANCE};
+pub use documents::{DocumentPayload, PREFETCH_DISTANCE};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
 pub use rows::{PayloadHeader, PayloadRow, RowOptions, read_payload_rows};
 pub use validator::PayloadValidator;
 
-pub(crate) use self::csv::CsvRules;
+pub use self::csv::CsvRules;
 use self::csv::{AmbiguityCheck, CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
 pub use self::csv::{WriteContext, split_type_suffix};
 use self::json::JsonSplitter;
@@ -32,9 +32,7 @@ const ENCODING_HINT: &str = "name the file's encoding with `charset` in the Cont
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Parses a JSON payload that holds no documents: settings, ids or a filter.
-pub(crate) fn parse_json_payload<'a, T: serde::Deserialize<'a>>(
-    bytes: &'a [u8],
-) -> Result<T, ApiError> {
+pub fn parse_json_payload<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, ApiError> {
     serde_json::from_slice(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes))
         .map_err(|error| create_malformed_error(DocumentFormat::Json, &error.to_string()))
 }
@@ -48,7 +46,7 @@ pub fn read_row_id<'a>(
     read_row_id_with_rules(format, document, primary_key, CsvRules::NEWEST)
 }
 
-pub(crate) fn read_row_id_with_rules<'a>(
+pub fn read_row_id_with_rules<'a>(
     format: DocumentFormat,
     document: &'a str,
     primary_key: &str,
@@ -270,7 +268,7 @@ impl Splitter {
 
 /// Buffers for converting records to canonical documents.
 #[derive(Default)]
-pub(crate) struct RecordConverter {
+pub struct RecordConverter {
     normalizer: Normalizer,
     csv: CsvConverter,
 }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 /// Splits `range` into consecutive ranges of at most `chunk_length` values.
-pub(crate) fn split_range(range: Range<u32>, chunk_length: u32) -> Vec<Range<u32>> {
+pub fn split_range(range: Range<u32>, chunk_length: u32) -> Vec<Range<u32>> {
     let end = range.end;
     range.step_by(chunk_length as usize).map(|start| start..end.min(start + chunk_length)).collect()
 }
 
 /// Maps `items` on the current rayon pool, and returns the results or the first error in item
 /// order. A single item runs on the calling thread.
-pub(crate) fn map_in_parallel<Item: Send, Output: Send, Error: Send>(
+pub fn map_in_parallel<Item: Send, Output: Send, Error: Send>(
     items: Vec<Item>,
     map: impl Fn(Item) -> Result<Output, Error> + Send + Sync,
 ) -> Result<Vec<Output>, Error> {
@@ -23,7 +23,7 @@ pub(crate) fn map_in_parallel<Item: Send, Output: Send, Error: Send>(
 }
 
 /// Runs both closures, in parallel if the calling thread belongs to a rayon pool.
-pub(crate) fn run_both<A: Send, B: Send>(
+pub fn run_both<A: Send, B: Send>(
     first: impl FnOnce() -> A + Send,
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
@@ -35,10 +35,7 @@ pub(crate) fn run_both<A: Send, B: Send>(
 }
 
 /// Sorts `items`, in parallel if the calling thread belongs to a rayon pool.
-pub(crate) fn sort_by_unique_key<T: Send, Key: Ord>(
-    items: &mut [T],
-    get_key: impl Fn(&T) -> Key + Sync,
-) {
+pub fn sort_by_unique_key<T: Send, Key: Ord>(items: &mut [T], get_key: impl Fn(&T) -> Key + Sync) {
     match rayon::current_thread_index() {
         Some(_) => items.par_sort_unstable_by_key(get_key),
         None => items.sort_unstable_by_key(get_key),

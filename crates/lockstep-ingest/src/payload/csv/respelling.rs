@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::header::{Column, ColumnType, CsvHeader, DecimalMarks};
 use super::{CsvRules, reject};
 use crate::document::SyntaxError;
-use crate::{DecimalMark, NumberSpelling};
+use crate::document::{DecimalMark, NumberSpelling};
 
 /// Replaces each ambiguous number on which both `headers` agree by a spelling with one value. Fails
 /// if such a number belongs to no column, and would get another value without the other rows.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
+use crate::document::{DecimalMark, NumberSpelling, parse_number_spelling};
 use crate::document::{SyntaxError, has_point_currency, parse_spelling_by_digits};
 use crate::limits::MAX_FIELD_PATH_BYTES;
-use crate::{DecimalMark, NumberSpelling, parse_number_spelling};
 
 const TYPE_SUFFIXES: [(&str, ColumnType); 3] = [
     (":string", ColumnType::String),

@@ -14,7 +14,7 @@ const MIN_LONG_PATH_BYTES: usize = 64;
 
 /// Invalid input at a byte offset.
 #[derive(Debug)]
-pub(crate) struct SyntaxError {
+pub struct SyntaxError {
     pub offset: usize,
     pub message: String,
 }
@@ -76,7 +76,7 @@ fn find_number_end(text: &str, start: usize) -> Option<usize> {
     (!may_overflow || text[start..offset].parse().is_ok_and(f64::is_finite)).then_some(offset)
 }
 
-pub(crate) fn is_json_number(text: &str) -> bool {
+pub fn is_json_number(text: &str) -> bool {
     find_number_end(text, 0) == Some(text.len())
 }
 
@@ -88,7 +88,7 @@ struct Member {
 
 /// Converts documents to canonical form, reusing its buffers.
 #[derive(Default)]
-pub(crate) struct Normalizer {
+pub struct Normalizer {
     /// Lifts `MAX_FIELD_COUNT` and `MAX_PATH_EXPANSION`, which a merged document may exceed.
     pub is_input_stored: bool,
     output: String,

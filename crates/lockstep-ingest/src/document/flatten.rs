@@ -103,7 +103,7 @@ impl<'a> FlatDocument<'a> {
     }
 
     /// Whether a key at any depth contains a dot.
-    pub(crate) fn has_dotted_key(&self) -> bool {
+    pub fn has_dotted_key(&self) -> bool {
         self.flattener.cached_keys[..self.flattener.key_count].iter().any(|key| key.is_dotted)
     }
 

@@ -76,7 +76,7 @@ fn has_key(member: &str, key: &str) -> bool {
 /// Merges the top-level fields of `patch` into `document`. An existing field keeps its position,
 /// and new fields follow in the order of `patch`. `on_change` receives each field that differs
 /// from the document, with its previous value.
-pub(crate) fn apply_patch<'a>(
+pub fn apply_patch<'a>(
     document: &mut String,
     patch: &'a str,
     mut on_change: impl FnMut(RawField<'a>, Option<&str>),
@@ -121,7 +121,7 @@ pub(crate) fn apply_patch<'a>(
 /// Calls `visit` with each field of `new` that differs from `old`, and with its old value. Returns
 /// `false` as soon as `visit` does, or if `apply_patch` cannot turn `old` into `new` because it
 /// has other keys or another order.
-pub(crate) fn visit_changed_fields<'a>(
+pub fn visit_changed_fields<'a>(
     old: &str,
     new: &'a str,
     mut visit: impl FnMut(RawField<'a>, Option<&str>) -> bool,
@@ -151,7 +151,7 @@ pub(crate) fn visit_changed_fields<'a>(
 }
 
 /// Returns the JSON of the first value at the dotted `path`, whose dots may belong to keys.
-pub(crate) fn find_nested_value<'a>(object: &'a str, path: &str) -> Option<&'a str> {
+pub fn find_nested_value<'a>(object: &'a str, path: &str) -> Option<&'a str> {
     iterate_fields(object).find_map(|field| match path.strip_prefix(&*field.name())? {
         "" => Some(field.value),
         suffix if field.value.starts_with('{') => {
@@ -162,7 +162,7 @@ pub(crate) fn find_nested_value<'a>(object: &'a str, path: &str) -> Option<&'a s
 }
 
 /// Adds a last field to a complete object that lacks it.
-pub(crate) fn push_field(object: &mut String, field: RawField) {
+pub fn push_field(object: &mut String, field: RawField) {
     object.pop();
     let opening = if object.len() > 1 { ",\"" } else { "\"" };
     object.extend([opening, field.key, "\":", field.value, "}"]);

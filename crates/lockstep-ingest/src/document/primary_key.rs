@@ -26,7 +26,7 @@ fn is_id_byte(byte: u8) -> bool {
 }
 
 /// Returns `id` as canonical JSON escapes it. The engine compares and hashes ids in this form.
-pub(crate) fn escape_document_id(id: &str) -> Cow<'_, str> {
+pub fn escape_document_id(id: &str) -> Cow<'_, str> {
     if id.contains(['"', '\\']) {
         id.replace('\\', r"\\").replace('"', r#"\""#).into()
     } else {
@@ -91,10 +91,7 @@ fn read_leading_id<'a>(document: &'a str, primary_key: &str) -> Option<&'a str> 
 }
 
 /// Returns the id of a canonical document, as JSON escapes it.
-pub(crate) fn extract_document_id<'a>(
-    document: &'a str,
-    primary_key: &str,
-) -> Result<&'a str, ApiError> {
+pub fn extract_document_id<'a>(document: &'a str, primary_key: &str) -> Result<&'a str, ApiError> {
     let create_error = |code, problem| {
         let excerpt = format_excerpt(document);
         ApiError::new(code, format!("Document {problem} `{primary_key}` attribute: `{excerpt}`."))

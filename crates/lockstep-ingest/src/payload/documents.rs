@@ -12,13 +12,13 @@ use super::{
     CsvHeader, CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition,
     check_payload_limits, decode_utf8,
 };
-use crate::parallel::{map_in_parallel, split_range};
+use lockstep_codec::parallel::{map_in_parallel, split_range};
 
 /// Documents that one thread converts at a time.
 const CHUNK_LENGTH: u32 = 2048;
 
 /// In records. The processor detects the sequential read of a longer record by itself.
-pub(crate) const PREFETCH_DISTANCE: u32 = 4;
+pub const PREFETCH_DISTANCE: u32 = 4;
 const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// Bytes of a JSON payload that one thread splits at a time.
@@ -41,7 +41,7 @@ struct ConvertedChunk {
     is_full: bool,
 }
 
-pub(crate) struct DocumentPayload {
+pub struct DocumentPayload {
     pub format: DocumentFormat,
     pub csv_rules: CsvRules,
     bytes: SharedBytes,
