@@ -1,16 +1,15 @@
 //! The `lockstep` command.
 
-mod client;
 mod data_directory;
 mod dev;
 mod logging;
-mod secret;
+mod recovery;
 mod serve;
-mod signal;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use lockstep_cli::{backup, cluster, import, restore_index, secret, signal};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,16 +23,24 @@ enum Command {
     /// Run a cluster on this machine, with a sample catalog
     Dev(dev::DevOptions),
     /// Copy a backup of a running cluster to a directory
-    Backup(client::backup::BackupOptions),
+    Backup(backup::BackupOptions),
     /// Found a new cluster from a backup, in an empty data directory
-    Restore(Box<client::recovery::RestoreOptions>),
+    Restore(Box<recovery::RestoreOptions>),
     /// Rebuild one index from a backup, and put it into the running cluster
-    RestoreIndex(client::restore_index::RestoreIndexOptions),
+    RestoreIndex(restore_index::RestoreIndexOptions),
     /// Inspect and administer a cluster
     #[command(subcommand)]
-    Cluster(client::cluster::ClusterCommand),
+    Cluster(ClusterCommand),
     /// Load a file into an index, or a Meilisearch dump into the cluster
-    Import(Box<client::import::ImportCommand>),
+    Import(Box<import::ImportCommand>),
+}
+
+#[derive(clap::Subcommand)]
+enum ClusterCommand {
+    #[command(flatten)]
+    Remote(cluster::ClusterCommand),
+    /// Found a new cluster from a stopped node, after a majority is lost for good.
+    Recover(Box<recovery::RecoveryOptions>),
 }
 
 /// Gives every `--some-flag` the environment variable `LOCKSTEP_SOME_FLAG`.
@@ -51,12 +58,13 @@ fn main() -> ExitCode {
     let matches = add_environment_variables(Command::command()).get_matches();
     let result = match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
         Command::Serve(options) => serve::run_node(*options),
-        Command::Backup(options) => client::backup::create_backup(options),
-        Command::Restore(options) => client::recovery::restore_backup(*options),
-        Command::RestoreIndex(options) => client::restore_index::restore_index(options),
+        Command::Backup(options) => backup::create_backup(options),
+        Command::Restore(options) => recovery::restore_backup(*options),
+        Command::RestoreIndex(options) => restore_index::restore_index(options),
         Command::Dev(options) => dev::run_cluster(options),
-        Command::Cluster(command) => client::cluster::run_cluster_command(command),
-        Command::Import(options) => client::import::import_file(*options),
+        Command::Cluster(ClusterCommand::Remote(command)) => cluster::run_cluster_command(command),
+        Command::Cluster(ClusterCommand::Recover(options)) => recovery::recover_cluster(*options),
+        Command::Import(options) => import::import_file(*options),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -11,11 +11,11 @@ use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 
-use crate::client::Client;
-use crate::client::tasks::{TaskRequest, TaskSubmitter};
 use crate::secret::MasterKeyOptions;
 use crate::serve::PEER_PORT_OFFSET;
 use crate::signal::listen_for_termination;
+use lockstep_cli::Client;
+use lockstep_cli::tasks::{TaskRequest, TaskSubmitter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);

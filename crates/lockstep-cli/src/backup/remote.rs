@@ -15,7 +15,7 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
 use super::RETRY_INTERVAL;
-use crate::client::Client;
+use crate::Client;
 
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);

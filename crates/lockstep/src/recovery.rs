@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use lockstep_cli::backup::{create_directory_parser, lock_for_reading, open_catalog};
+use lockstep_cli::create_progress_bar;
 use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
 use lockstep_tasks::ApiKey;
 use lockstep_types::TimestampMicros;
 
-use super::backup::{create_directory_parser, lock_for_reading, open_catalog};
-use super::create_progress_bar;
 use crate::data_directory::{
     DataDirectoryLock, INDEX_DIRECTORY_NAME, begin_restore, find_state_directory, finish_restore,
     inherit_directory_owner, lock_data_directory,
@@ -119,6 +119,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     Ok(())
 }
 
+#[tokio::main(flavor = "current_thread")]
 pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
     let config = options.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();

@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 use super::format_index_path;
 use super::json_text::find_value;
 use super::rows::Row;
-use crate::client::ResponseError;
-use crate::client::tasks::TaskSubmitter;
+use crate::ResponseError;
+use crate::tasks::TaskSubmitter;
 
 /// The number of documents in one read.
 pub(super) const PAGE_LENGTH: usize = 1000;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::RemoteCluster;
 use super::{BackupWriter, COPY_UID_PREFIX, fetch_current_state, is_transient};
-use crate::client::Client;
+use crate::Client;
 use crate::signal::listen_for_termination;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);

@@ -14,7 +14,7 @@ use super::dump_settings::{is_unset, remove_unsupported_settings};
 use super::format_index_path;
 use super::json_text::find_value;
 use super::stored_index::{StoredIndex, get_status};
-use crate::client::tasks::{TaskRequest, TaskSubmitter, is_rejection};
+use crate::tasks::{TaskRequest, TaskSubmitter, is_rejection};
 
 /// The format that every Meilisearch 1.x writes.
 const DUMP_VERSION: &str = "V6";

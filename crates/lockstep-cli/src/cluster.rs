@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::json;
 
-use super::recovery::{RecoveryOptions, recover_cluster};
 use super::status::write_status;
 use super::{ConnectionOptions, connect_to_node};
 
@@ -43,8 +42,6 @@ pub enum ClusterCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
-    /// Found a new cluster from a stopped node, after a majority is lost for good.
-    Recover(Box<RecoveryOptions>),
     /// Fail an unfinished task on every replica, so that later tasks can be applied.
     FailTask {
         task_uid: u64,
@@ -122,7 +119,6 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
                 result["name"].as_str().unwrap_or_default()
             )?;
         }
-        ClusterCommand::Recover(options) => recover_cluster(*options).await?,
         ClusterCommand::FailTask { task_uid, connection } => {
             connect_to_node(connection)
                 .await?

@@ -4,8 +4,9 @@ pub mod backup;
 pub mod cluster;
 pub mod import;
 mod later_tasks;
-pub mod recovery;
 pub mod restore_index;
+pub mod secret;
+pub mod signal;
 mod status;
 pub mod tasks;
 
