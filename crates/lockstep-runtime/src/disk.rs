@@ -147,7 +147,8 @@ pub trait DiskFile: Send + Sync + 'static {
     }
 }
 
-/// Reports the writes of any process to the files of one directory. Its methods do not block.
+/// Reports the writes of any process to the files of one directory. A file that gets a new name is
+/// covered from the next `take_file_names` on.
 pub trait WriteWatcher: Send + Sync + 'static {
     /// Whether a write has completed since the last `take_file_names`.
     fn has_events(&self) -> bool;

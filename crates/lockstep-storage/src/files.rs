@@ -130,12 +130,8 @@ impl FileStore {
                 }
             }
         }
-        let watcher = disk.watch_writes(path).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot watch the index files; raise fs.inotify.max_user_instances");
-            None
-        });
         let directory = Directory {
-            modifications: Modifications::new(watcher),
+            modifications: Modifications::new(disk.watch_writes(path)?),
             page_errors: PageErrorCounter::default(),
             disk,
             path: path.to_owned(),
@@ -288,6 +284,7 @@ impl FileStore {
         };
         let file = Arc::new(file);
         files.insert(id.hash, Some(file.clone()));
+        self.modifications().watch_new_files();
         Ok((file, true))
     }
 

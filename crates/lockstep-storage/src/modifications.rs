@@ -39,6 +39,10 @@ impl Modifications {
         self.watcher.as_ref().map_or(Ok(()), |watcher| watcher.renew_watch(directory))
     }
 
+    pub fn watch_new_files(&self) {
+        drop(self.lock_files());
+    }
+
     /// Records every write that has completed.
     fn lock_files(&self) -> MutexGuard<'_, ModifiedFiles> {
         let mut files = self.files.lock();

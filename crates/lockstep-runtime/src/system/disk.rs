@@ -72,7 +72,7 @@ impl Disk for SystemDisk {
 
     #[cfg(target_os = "linux")]
     fn watch_writes(&self, directory: &Path) -> io::Result<Option<Box<dyn crate::WriteWatcher>>> {
-        Ok(Some(Box::new(super::write_watcher::InotifyWatcher::new(directory)?)))
+        super::write_watcher::create_watcher(directory).map(Some)
     }
 
     #[cfg(target_os = "linux")]
