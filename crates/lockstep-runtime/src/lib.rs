@@ -20,7 +20,7 @@ pub use disk::{
 };
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use lockstep_types::TimestampMicros;
-pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, RequestHandler};
+pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, Rejection, RequestHandler};
 pub use page_errors::{PageErrorCounter, PageErrorFlag, is_page_error};
 
 /// The clocks of one node. Timeouts and periodic work use `tokio::time` instead.

@@ -40,12 +40,27 @@ pub enum NetworkError {
     /// The request did not reach the peer, and never will.
     #[error("peer is unreachable: {0}")]
     Unreachable(String),
-    /// The peer runs, and has no cluster secret in common with this node. The request was not sent.
-    #[error("{0}")]
-    Rejected(String),
+    /// The peer runs, and has no secret in common with this node. The request was not sent.
+    #[error(transparent)]
+    Rejected(Rejection),
     /// The peer may have received the request, or may still receive it.
     #[error("connection to the peer was lost: {0}")]
     ConnectionLost(String),
+}
+
+/// Why two nodes cannot authenticate each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("only one of the nodes has a cluster secret")]
+    OneClusterSecret,
+    #[error("the peer has a different cluster secret")]
+    OtherClusterSecret,
+    #[error("the peer has a `--master-key` that this node lacks")]
+    OtherMasterKey,
+    #[error("the peer has no `--master-key`")]
+    NoMasterKey,
+    #[error("the peer runs a release before 0.4.0, which cannot prove its `--master-key`")]
+    UnprovenMasterKey,
 }
 
 /// The receiving side of a [`Network`].

@@ -36,10 +36,18 @@ struct TestNode {
 
 impl TestNode {
     fn start(secret: Option<&str>) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
         let secrets = ClusterSecrets::default();
         secrets.set_secrets(secret.as_slice()).unwrap();
+        Self::start_with_secrets(secrets)
+    }
+
+    fn start_with_master_keys(keys: &[&str]) -> Self {
+        Self::start_with_secrets(ClusterSecrets::from_master_keys(keys).unwrap())
+    }
+
+    fn start_with_secrets(secrets: ClusterSecrets) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("localhost:{}", listener.local_addr().unwrap().port());
         let runtime = create_runtime(listener, Some(secrets.clone())).unwrap();
         let endpoint = Endpoint::new(&runtime);
         endpoint.set_cluster_id(7);
@@ -97,6 +105,60 @@ async fn wrong_or_missing_secret_is_refused() {
         assert!(!error.may_have_executed() && error.is_rejection());
         assert_eq!(server.request_count.load(Ordering::Relaxed), 0);
     }
+}
+
+#[tokio::test]
+async fn nodes_without_a_cluster_secret_connect_if_they_share_a_master_key_or_have_none() {
+    let key_lists = [&[][..], &["old"], &["new", "old"], &["new"]];
+    for (client_keys, server_keys) in key_lists.iter().flat_map(|a| key_lists.map(|b| (*a, b))) {
+        let [client, server] = [client_keys, server_keys].map(TestNode::start_with_master_keys);
+        server.secrets.set_old_peers_accepted(true);
+        let expected = client_keys.iter().any(|key| server_keys.contains(key))
+            || (client_keys.is_empty() && server_keys.is_empty());
+        let error = client.call_echo(&server.address).await.err();
+        assert_eq!(error.is_none(), expected, "{client_keys:?}, {server_keys:?}: {error:?}");
+        assert!(error.is_none_or(|it| it.is_rejection() && it.to_string().contains("master-key")));
+        assert_eq!(server.request_count.load(Ordering::Relaxed), u64::from(expected));
+    }
+}
+
+/// That of release 0.3.0 without a cluster secret.
+const OLD_PREAMBLE: &[u8; 14] = b"LOCKSTEP\x02\0\x02\0\0\xff";
+
+async fn connect_as_old_peer(node: &TestNode) -> TcpStream {
+    let mut stream = TcpStream::connect(&node.address).await.unwrap();
+    stream.write_all(OLD_PREAMBLE).await.unwrap();
+    stream.read_exact(&mut [0; OLD_PREAMBLE.len()]).await.unwrap();
+    stream
+}
+
+async fn is_closed_within(stream: &mut TcpStream, duration: Duration) -> bool {
+    tokio::time::timeout(duration, stream.read_to_end(&mut Vec::new())).await.is_ok()
+}
+
+#[tokio::test]
+async fn old_peer_is_accepted_only_while_a_member_may_be_one() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let old_address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            stream.write_all(OLD_PREAMBLE).await.unwrap();
+            drop(stream.read_exact(&mut [0; OLD_PREAMBLE.len()]).await);
+        }
+    });
+    let node = TestNode::start_with_master_keys(&["key"]);
+    // Shorter than the idle timeout and than the timeout of a removed secret.
+    let close_timeout = Duration::from_secs(20);
+    assert!(is_closed_within(&mut connect_as_old_peer(&node).await, close_timeout).await);
+
+    assert!(!node.call_echo(&old_address).await.unwrap_err().is_rejection());
+    let mut stream = connect_as_old_peer(&node).await;
+    assert!(!is_closed_within(&mut stream, Duration::from_millis(500)).await);
+
+    node.secrets.set_old_peers_accepted(false);
+    assert!(is_closed_within(&mut stream, close_timeout).await);
+    assert!(node.call_echo(&old_address).await.unwrap_err().is_rejection());
+    assert!(is_closed_within(&mut connect_as_old_peer(&node).await, close_timeout).await);
 }
 
 #[tokio::test]

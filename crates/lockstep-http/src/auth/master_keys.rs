@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lockstep_cluster::Node;
-use lockstep_runtime::{Lane, Request};
+use lockstep_runtime::{CallError, Lane, NetworkError, Rejection, Request};
 use lockstep_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,29 @@ pub(crate) async fn select_derivation_key(api: &Api) -> ApiResult<&str> {
     Ok(if answers.values().any(lacks_new_key) { previous_key } else { master_key })
 }
 
+/// Returns the address of each other voter. A node without members asks those that its flags list.
+fn list_compared_nodes(node: &Node) -> BTreeMap<NodeId, String> {
+    let (view, config) = (node.consensus().get_view(), node.config());
+    if view.members.is_empty() {
+        let addresses = config.peers.values().chain(&config.join_addresses);
+        return (0..)
+            .zip(addresses.filter(|it| *it != config.get_own_address()).cloned())
+            .collect();
+    }
+    let voters = view.members.iter().filter(|(id, _)| **id != view.node_id && view.is_voter(**id));
+    voters.map(|(id, member)| (*id, member.address.clone())).collect()
+}
+
+/// Without a cluster secret, a peer with another master key refuses the connection.
+async fn fetch_fingerprints(node: &Node, address: &str) -> Option<Fingerprints> {
+    match node.endpoint().call(address, &GetFingerprints {}, CALL_TIMEOUT).await {
+        Err(CallError::Network(NetworkError::Rejected(Rejection::OtherMasterKey))) => {
+            Some(Fingerprints { hashes: vec![[0; 32]] })
+        }
+        reply => reply.ok(),
+    }
+}
+
 async fn compare_periodically(
     own: Fingerprints,
     node: Weak<Node>,
@@ -124,16 +147,16 @@ async fn compare_periodically(
     let mut retry_interval = RETRY_INTERVAL;
     while let Some(node) = node.upgrade() {
         let view = node.consensus().get_view();
-        let is_other_voter = |id: &NodeId| *id != view.node_id && view.is_voter(*id);
-        let voters = view.members.iter().filter(|(id, _)| is_other_voter(id));
-        let replies = join_all(voters.map(async |(id, member)| {
-            let reply = node.endpoint().call(&member.address, &GetFingerprints {}, CALL_TIMEOUT);
-            Some((*id, reply.await.ok()?))
-        }));
+        let voters = list_compared_nodes(&node);
+        let replies = join_all(
+            voters
+                .iter()
+                .map(async |(id, address)| Some((*id, fetch_fingerprints(&node, address).await?))),
+        );
         let replies = replies.await;
         let is_only_voter = replies.is_empty() && view.is_voter(view.node_id);
         answers.extend(replies.into_iter().flatten());
-        answers.retain(|id, _| is_other_voter(id));
+        answers.retain(|id, _| voters.contains_key(id));
         last_answers.0.lock().clone_from(&answers);
         if is_only_voter || !answers.is_empty() {
             retry_interval = COMPARISON_INTERVAL;

@@ -22,7 +22,7 @@ use super::connection::{self, Frame, MIN_IDLE_TIMEOUT_SECONDS};
 use super::handshake::{HandshakeError, Session, Side, open_session};
 use super::resolver::Resolver;
 use super::server::Server;
-use super::tls::{ClusterSecrets, PeerTls};
+use super::tls::{ClusterSecrets, Credentials};
 use crate::{Lane, Network, NetworkError, RequestHandler};
 
 /// Allows one retransmission of the SYN, and bounds the outage after a partition heals.
@@ -67,8 +67,8 @@ struct Connection {
     requests: mpsc::Sender<Frame>,
     state: Arc<ConnectionState>,
     task: AbortHandle,
-    /// The secrets of this node when the connection was opened.
-    secrets: Arc<[PeerTls]>,
+    /// Those of this node when the connection was opened.
+    credentials: Arc<Credentials>,
 }
 
 #[derive(Default)]
@@ -124,14 +124,14 @@ impl TcpNetwork {
         responder: oneshot::Sender<Result<Bytes, NetworkError>>,
     ) -> PendingCall {
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let secrets = self.secrets.get_secrets();
+        let credentials = self.secrets.get_credentials();
         let mut pools = self.pools.lock();
         let pool = pools.entry((address.to_owned(), lane)).or_default();
         loop {
             // A task that has panicked is finished without having closed its call table.
             pool.retain(|connection| {
                 !connection.task.is_finished()
-                    && Arc::ptr_eq(&connection.secrets, &secrets)
+                    && Arc::ptr_eq(&connection.credentials, &credentials)
                     && !connection.state.calls.lock().is_closed
             });
             let is_full = pool.len() >= get_max_connection_count(lane);
@@ -141,7 +141,7 @@ impl TcpNetwork {
                 .min_by_key(|(call_count, _)| *call_count)
                 .filter(|(call_count, _)| *call_count == 0 || is_full);
             let Some((_, connection)) = least_busy else {
-                pool.push(self.open_connection(address, lane, secrets.clone()));
+                pool.push(self.open_connection(address, lane, credentials.clone()));
                 continue;
             };
             let mut calls = connection.state.calls.lock();
@@ -153,13 +153,18 @@ impl TcpNetwork {
         }
     }
 
-    fn open_connection(&self, address: &str, lane: Lane, secrets: Arc<[PeerTls]>) -> Connection {
+    fn open_connection(
+        &self,
+        address: &str,
+        lane: Lane,
+        credentials: Arc<Credentials>,
+    ) -> Connection {
         let (requests, outgoing) = connection::create_frame_queue();
         let state = Arc::new(ConnectionState::default());
         let (resolver, address) = (self.resolver.clone(), address.to_owned());
         let task =
-            run_connection(resolver, address, lane, secrets.clone(), state.clone(), outgoing);
-        Connection { requests, state, task: tokio::spawn(task).abort_handle(), secrets }
+            run_connection(resolver, address, lane, self.secrets.clone(), state.clone(), outgoing);
+        Connection { requests, state, task: tokio::spawn(task).abort_handle(), credentials }
     }
 }
 
@@ -198,12 +203,15 @@ async fn run_connection(
     resolver: Arc<Resolver>,
     address: String,
     lane: Lane,
-    secrets: Arc<[PeerTls]>,
+    secrets: ClusterSecrets,
     state: Arc<ConnectionState>,
     outgoing: mpsc::Receiver<Frame>,
 ) {
-    let result = match connect_stream(&resolver, &address, lane, &secrets).await {
-        Ok(Session { stream, idle_timeout, .. }) => {
+    let result = match connect_stream(&resolver, &address, lane, &secrets.get_credentials()).await {
+        Ok(Session { stream, idle_timeout, secret_id }) => {
+            if secret_id.is_none() {
+                secrets.record_unauthenticated_call();
+            }
             let _ = state.handshake.set(Ok(()));
             let exchange = connection::exchange_frames(stream, idle_timeout, outgoing, |frame| {
                 if let Some(responder) = state.calls.lock().responders.remove(&frame.call_id) {
@@ -220,7 +228,7 @@ async fn run_connection(
                 HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     NetworkError::ConnectionRefused
                 }
-                HandshakeError::WrongSecret(cause) => NetworkError::Rejected(cause.clone()),
+                HandshakeError::Rejected(cause) => NetworkError::Rejected(*cause),
                 _ => NetworkError::Unreachable(error.to_string()),
             }));
             if !matches!(error, HandshakeError::Io(_)) {
@@ -260,7 +268,7 @@ async fn connect_stream(
     resolver: &Resolver,
     address: &str,
     lane: Lane,
-    secrets: &[PeerTls],
+    credentials: &Credentials,
 ) -> Result<Session, HandshakeError> {
     let socket_addresses = resolver.resolve_address(address).await?;
     let attempts =
@@ -273,5 +281,5 @@ async fn connect_stream(
     }
     let idle_timeout_seconds =
         if lane.carries_chunks() { BULK_IDLE_TIMEOUT_SECONDS } else { MIN_IDLE_TIMEOUT_SECONDS };
-    open_session(stream, Side::Caller, secrets, idle_timeout_seconds).await
+    open_session(stream, Side::Caller, credentials, idle_timeout_seconds).await
 }

@@ -3,6 +3,7 @@
 //! Each end sends a preamble: the magic bytes, the newest and the oldest protocol version that it
 //! speaks, the number of its cluster secrets, the idle timeout that it asks for, and an id of each
 //! secret. If both have secrets, TLS follows with the first of the caller's that both have.
+//! If neither has, they do the same with the number and the ids of their master keys.
 
 use std::io;
 use std::time::Duration;
@@ -14,12 +15,15 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::connection::BoxStream;
-use super::tls::PeerTls;
+use super::tls::{Credentials, OldPeerPolicy, PeerTls};
+use crate::Rejection;
 use crate::endpoint::check_protocol_range;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAGIC: &[u8; 8] = b"LOCKSTEP";
 const FIXED_PREAMBLE_BYTES: usize = 14;
+/// The first protocol version in which a peer proves its master key.
+const MASTER_KEY_PROTOCOL_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Side {
@@ -34,8 +38,8 @@ pub(super) enum HandshakeError {
     /// The other end speaks another protocol, or no common version.
     #[error("{0}")]
     Incompatible(String),
-    #[error("{0}")]
-    WrongSecret(String),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
 }
 
 pub(super) struct Session {
@@ -49,19 +53,20 @@ pub(super) struct Session {
 pub(super) async fn open_session(
     stream: TcpStream,
     side: Side,
-    secrets: &[PeerTls],
+    credentials: &Credentials,
     idle_timeout_seconds: u8,
 ) -> Result<Session, HandshakeError> {
-    let handshake = run_handshake(stream, side, secrets, idle_timeout_seconds);
+    let handshake = run_handshake(stream, side, credentials, idle_timeout_seconds);
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
 }
 
 async fn run_handshake(
     mut stream: TcpStream,
     side: Side,
-    secrets: &[PeerTls],
+    credentials: &Credentials,
     idle_timeout_seconds: u8,
 ) -> Result<Session, HandshakeError> {
+    let Credentials { cluster_secrets: secrets, master_keys, old_peer_policy } = credentials;
     stream.set_nodelay(true)?;
     let mut preamble = MAGIC.to_vec();
     preamble.put_u16_le(PEER_PROTOCOL.current as u16);
@@ -77,26 +82,63 @@ async fn run_handshake(
     })?;
     let (newest, oldest) = (fields.get_u16_le().into(), fields.get_u16_le().into());
     check_protocol_range(PEER_PROTOCOL, oldest, newest).map_err(HandshakeError::Incompatible)?;
-    let mut peer_ids = Vec::new();
-    for _ in 0..fields.get_u8() {
-        peer_ids.push(stream.read_u64_le().await?);
-    }
+    let peer_ids = read_secret_ids(&mut stream, fields.get_u8()).await?;
     let idle_timeout = Duration::from_secs(fields.get_u8().max(idle_timeout_seconds).into());
 
-    let refuse = |cause: &str| HandshakeError::WrongSecret(cause.to_owned());
-    if secrets.is_empty() && peer_ids.is_empty() {
-        return Ok(Session { stream: Box::new(stream), idle_timeout, secret_id: None });
-    } else if secrets.is_empty() || peer_ids.is_empty() {
-        return Err(refuse("only one of the nodes has a cluster secret"));
-    }
-    let secret = match side {
-        Side::Caller => secrets.iter().find(|secret| peer_ids.contains(&secret.id)),
-        Side::Acceptor => peer_ids.iter().find_map(|id| secrets.iter().find(|own| own.id == *id)),
+    let secret = if !secrets.is_empty() || !peer_ids.is_empty() {
+        let is_one_sided = secrets.is_empty() || peer_ids.is_empty();
+        let rejection =
+            if is_one_sided { Rejection::OneClusterSecret } else { Rejection::OtherClusterSecret };
+        Some(select_secret(side, secrets, &peer_ids).ok_or(rejection)?)
+    } else if newest >= MASTER_KEY_PROTOCOL_VERSION {
+        exchange_master_keys(&mut stream, side, master_keys).await?
+    } else {
+        match (old_peer_policy, side) {
+            (OldPeerPolicy::Accept, _) | (OldPeerPolicy::CallOnly, Side::Caller) => None,
+            _ if master_keys.is_empty() => None,
+            _ => return Err(Rejection::UnprovenMasterKey.into()),
+        }
     };
-    let secret = secret.ok_or_else(|| refuse("the peer has a different cluster secret"))?;
+    let Some(secret) = secret else {
+        return Ok(Session { stream: Box::new(stream), idle_timeout, secret_id: None });
+    };
     let stream = match side {
         Side::Caller => secret.connect_stream(stream).await?,
         Side::Acceptor => secret.accept_stream(stream).await?,
     };
     Ok(Session { stream, idle_timeout, secret_id: Some(secret.id) })
+}
+
+/// Returns `None` if neither end has a master key.
+async fn exchange_master_keys<'a>(
+    stream: &mut TcpStream,
+    side: Side,
+    keys: &'a [PeerTls],
+) -> Result<Option<&'a PeerTls>, HandshakeError> {
+    let mut message = vec![keys.len() as u8];
+    keys.iter().for_each(|key| message.put_u64_le(key.id));
+    stream.write_all(&message).await?;
+    let peer_count = stream.read_u8().await?;
+    let peer_ids = read_secret_ids(stream, peer_count).await?;
+    match (select_secret(side, keys, &peer_ids), peer_count) {
+        (None, 1..) => Err(Rejection::OtherMasterKey.into()),
+        (None, 0) if !keys.is_empty() => Err(Rejection::NoMasterKey.into()),
+        (key, _) => Ok(key),
+    }
+}
+
+async fn read_secret_ids(stream: &mut TcpStream, count: u8) -> io::Result<Vec<u64>> {
+    let mut ids = Vec::new();
+    for _ in 0..count {
+        ids.push(stream.read_u64_le().await?);
+    }
+    Ok(ids)
+}
+
+/// Returns the first of the caller's secrets that both ends have.
+fn select_secret<'a>(side: Side, secrets: &'a [PeerTls], peer_ids: &[u64]) -> Option<&'a PeerTls> {
+    match side {
+        Side::Caller => secrets.iter().find(|secret| peer_ids.contains(&secret.id)),
+        Side::Acceptor => peer_ids.iter().find_map(|id| secrets.iter().find(|own| own.id == *id)),
+    }
 }

@@ -80,7 +80,7 @@ async fn serve_connection(
     handler: watch::Receiver<HandlerSlot>,
 ) -> Result<(), HandshakeError> {
     let Session { stream, idle_timeout, secret_id } =
-        open_session(stream, Side::Acceptor, &secrets.get_secrets(), MIN_IDLE_TIMEOUT_SECONDS)
+        open_session(stream, Side::Acceptor, &secrets.get_credentials(), MIN_IDLE_TIMEOUT_SECONDS)
             .await?;
     let (responses, outgoing) = connection::create_frame_queue();
     let exchange =
@@ -95,7 +95,9 @@ async fn serve_connection(
         });
     let revocation = async {
         secrets.wait_for_removal(secret_id).await;
-        tokio::time::sleep(REMOVED_SECRET_TIMEOUT).await;
+        if secret_id.is_some() {
+            tokio::time::sleep(REMOVED_SECRET_TIMEOUT).await;
+        }
     };
     tokio::select! {
         result = exchange => Ok(result?),

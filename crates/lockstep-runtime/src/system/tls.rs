@@ -1,4 +1,4 @@
-//! Mutual TLS between nodes that share a cluster secret.
+//! Mutual TLS between nodes that share a cluster secret or, if they have none, a master key.
 //!
 //! Every node derives the same Ed25519 key from the secret, and uses one self-signed certificate
 //! of that key as its identity and as its only trust anchor. TLS 1.3 adds forward secrecy. Anyone
@@ -25,36 +25,86 @@ const ID_DERIVATION_CONTEXT: &str = "lockstep 2027-01 cluster secret id";
 /// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// The cluster secrets of a node, preferred first. Two nodes connect if they have one in common, or
-/// both have none. Clones share the list.
+/// Whether a node that authenticates by its master key talks to a peer of release 0.3.0, which
+/// cannot prove one.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum OldPeerPolicy {
+    /// The node does not know its cluster's members. It accepts such peers once it has called one.
+    #[default]
+    CallOnly,
+    Accept,
+    Refuse,
+}
+
+/// Each list has the preferred secret first.
 #[derive(Clone, Default)]
-pub struct ClusterSecrets(watch::Sender<Arc<[PeerTls]>>);
+pub(super) struct Credentials {
+    pub cluster_secrets: Arc<[PeerTls]>,
+    pub master_keys: Arc<[PeerTls]>,
+    pub old_peer_policy: OldPeerPolicy,
+}
+
+/// The secrets of a node. Two nodes connect if they have a cluster secret in common. If neither has
+/// one, the same holds for their master keys. Clones share the secrets.
+#[derive(Clone, Default)]
+pub struct ClusterSecrets(watch::Sender<Arc<Credentials>>);
 
 impl ClusterSecrets {
+    /// For a node without a cluster secret.
+    pub fn from_master_keys(keys: &[impl AsRef<str>]) -> io::Result<Self> {
+        let credentials = Credentials { master_keys: derive_all(keys)?, ..Default::default() };
+        Ok(Self(watch::Sender::new(credentials.into())))
+    }
+
     /// Applies to new connections at once. Connections that use a removed secret close once their
     /// calls have had time to finish. Returns whether the list has changed.
     pub fn set_secrets(&self, secrets: &[impl AsRef<str>]) -> io::Result<bool> {
         let ids = secrets.iter().map(|secret| derive_secret_id(secret.as_ref()));
-        if ids.eq(self.0.borrow().iter().map(|tls| tls.id)) {
+        if ids.eq(self.0.borrow().cluster_secrets.iter().map(|tls| tls.id)) {
             return Ok(false);
         }
-        let derived = secrets.iter().map(|secret| PeerTls::derive(secret.as_ref()));
-        self.0.send_replace(derived.collect::<Result<_, _>>().map_err(io::Error::other)?);
+        let cluster_secrets = derive_all(secrets)?;
+        self.0.send_replace(Credentials { cluster_secrets, ..Default::default() }.into());
         Ok(true)
     }
 
-    pub(super) fn get_secrets(&self) -> Arc<[PeerTls]> {
+    /// Sets whether a peer of release 0.3.0 connects without proving the master key.
+    pub fn set_old_peers_accepted(&self, is_accepted: bool) {
+        let policy = if is_accepted { OldPeerPolicy::Accept } else { OldPeerPolicy::Refuse };
+        self.replace_policy(|current| current != policy, policy);
+    }
+
+    pub(super) fn record_unauthenticated_call(&self) {
+        self.replace_policy(|current| current == OldPeerPolicy::CallOnly, OldPeerPolicy::Accept);
+    }
+
+    fn replace_policy(&self, is_replaced: impl Fn(OldPeerPolicy) -> bool, policy: OldPeerPolicy) {
+        self.0.send_if_modified(|current| {
+            let changes = !current.master_keys.is_empty() && is_replaced(current.old_peer_policy);
+            if changes {
+                *current = Credentials { old_peer_policy: policy, ..(**current).clone() }.into();
+            }
+            changes
+        });
+    }
+
+    pub(super) fn get_credentials(&self) -> Arc<Credentials> {
         self.0.borrow().clone()
     }
 
     /// Completes once a connection that was authenticated by `secret_id` would be refused.
     pub(super) async fn wait_for_removal(&self, secret_id: Option<u64>) {
-        let is_removed = |secrets: &Arc<[PeerTls]>| match secret_id {
-            Some(id) => secrets.iter().all(|secret| secret.id != id),
-            None => !secrets.is_empty(),
+        let is_removed = |it: &Arc<Credentials>| match secret_id {
+            Some(id) => it.cluster_secrets.iter().chain(&*it.master_keys).all(|tls| tls.id != id),
+            None => !it.cluster_secrets.is_empty() || it.old_peer_policy == OldPeerPolicy::Refuse,
         };
         drop(self.0.subscribe().wait_for(is_removed).await);
     }
+}
+
+fn derive_all(secrets: &[impl AsRef<str>]) -> io::Result<Arc<[PeerTls]>> {
+    let derived = secrets.iter().map(|secret| PeerTls::derive(secret.as_ref()));
+    derived.collect::<Result<_, _>>().map_err(io::Error::other)
 }
 
 fn derive_secret_id(secret: &str) -> u64 {

@@ -4,15 +4,19 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use lockstep_cluster::consensus::Consensus;
 use lockstep_runtime::system::ClusterSecrets;
 
 use crate::secret::load_secret;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// A member that supports this cluster version proves its master key.
+const MASTER_KEY_PROOF_VERSION: u32 = 4;
 
 #[derive(Clone, Default, clap::Args)]
 pub struct ClusterSecretOptions {
     /// Secret with which peers authenticate each other and encrypt. Must be equal on all nodes
+    /// [default on loopback: the master key]
     #[arg(long, value_name = "SECRET", allow_hyphen_values = true)]
     cluster_secret: Option<String>,
     /// File that holds the cluster secret. It is read again when it changes
@@ -42,9 +46,12 @@ impl ClusterSecretOptions {
     }
 
     /// Loads the secrets, and keeps them equal to their files. An unreadable file changes nothing.
-    pub fn watch_secrets(self) -> Result<ClusterSecrets> {
+    /// `master_keys` take their place if there are none.
+    pub fn watch_secrets(self, master_keys: &[&String]) -> Result<ClusterSecrets> {
         let secrets = ClusterSecrets::default();
-        secrets.set_secrets(&self.load_secrets()?)?;
+        if !secrets.set_secrets(&self.load_secrets()?)? {
+            return Ok(ClusterSecrets::from_master_keys(master_keys)?);
+        }
         if self.cluster_secret_file.is_none() && self.previous_cluster_secret_file.is_none() {
             return Ok(secrets);
         }
@@ -63,5 +70,17 @@ impl ClusterSecretOptions {
         };
         std::thread::Builder::new().name("cluster-secret".into()).spawn(reload_secrets)?;
         Ok(secrets)
+    }
+}
+
+/// Accepts peers that cannot prove the master key only while a member may be one. Never returns.
+pub async fn follow_member_versions(secrets: ClusterSecrets, consensus: Consensus) {
+    let mut views = consensus.watch_view();
+    loop {
+        let view = views.borrow_and_update().clone();
+        if let Some(version) = view.members.values().map(|member| member.engine_version).min() {
+            secrets.set_old_peers_accepted(version < MASTER_KEY_PROOF_VERSION);
+        }
+        views.changed().await.expect("`consensus` holds the sender");
     }
 }

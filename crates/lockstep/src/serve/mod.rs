@@ -106,11 +106,13 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let start = async {
         let engine =
             open_engine(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine).await?;
-        let runtime = lockstep_runtime::system::create_runtime(
-            peer_listener,
-            Some(cluster_secret.watch_secrets()?),
-        )?;
-        anyhow::Ok((Node::start(cluster, runtime, engine.clone()).await?, engine))
+        let master_keys = Vec::from_iter(http.master_key.iter().chain(&http.previous_master_key));
+        let secrets = cluster_secret.watch_secrets(&master_keys)?;
+        let runtime =
+            lockstep_runtime::system::create_runtime(peer_listener, Some(secrets.clone()))?;
+        let node = Node::start(cluster, runtime, engine.clone()).await?;
+        tokio::spawn(cluster_secret::follow_member_versions(secrets, node.consensus().clone()));
+        anyhow::Ok((node, engine))
     };
     // The start waits for as long as the disk fails.
     let started = cluster_runtime.block_on(async {

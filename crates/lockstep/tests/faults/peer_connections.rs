@@ -1,10 +1,35 @@
-//! The rotation of the cluster secret, and a link that fails in one direction.
+//! The authentication of peers, the rotation of the cluster secret, and a link that fails in one direction.
 
 use anyhow::{Result, ensure};
 use lockstep_verify::history::Availability;
 use lockstep_verify::{Cluster, WorkloadOptions, wait_until};
 
 use crate::create_options;
+use crate::undo::MASTER_KEY;
+
+#[tokio::test]
+async fn node_without_the_master_key_does_not_enter_the_cluster() -> Result<()> {
+    let mut cluster = Cluster::create(create_options().with_node_count(1)).await?;
+    let key_arguments = ["--master-key", MASTER_KEY];
+    cluster.add_arguments(0, &key_arguments);
+    cluster.start_node(0)?;
+    cluster.wait_until_fresh(&[0]).await?;
+    for arguments in [&[][..], &["--master-key", "another-master-key"]] {
+        let guest = cluster.join_node(0, arguments)?;
+        wait_until("the node logs why it cannot join", async || {
+            let expected = "the peer has a `--master-key` that this node lacks";
+            let log = cluster.read_log(guest)?;
+            ensure!(log.lines().any(|it| it.contains("cannot join") && it.contains(expected)));
+            Ok(())
+        })
+        .await?;
+        assert_eq!(cluster.get_client(guest).get("/health").await?.status, 503);
+        assert!(!cluster.read_log(guest)?.contains("entered a cluster"));
+        cluster.retire_node(guest);
+    }
+    let member = cluster.join_node(0, &key_arguments)?;
+    cluster.wait_until_fresh(&[member]).await
+}
 
 #[tokio::test]
 async fn cluster_secret_rotates_under_load_without_a_restart() -> Result<()> {
