@@ -48,3 +48,17 @@ memory too. Running each search on two replicas would, at half the capacity.
 Wrong bytes from the device reach a search if their page is not cached, until the next checksum pass
 reads it, within 10 minutes. The second and third options would close that, at a cost on every search.
 They were not built. A volume with data checksums closes it without that cost.
+
+## When inotify is exhausted
+
+All processes of a user share `fs.inotify.max_user_instances`, often 128. At that limit a node logged a warning and ran
+unprotected, so a foreign write gave wrong fresh answers.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse to start | An unrelated program could keep every node of a host down |
+| dnotify or fanotify | The first reports by a signal that a search can overtake. The second has the same kind of limit |
+| **Compare the change time of each file around each search** | Chosen, only if inotify fails. It has no limit and no race with the search |
+
+With 16 index files, a search of a debug build took 1,033 µs of CPU instead of 343 µs, in one run on a loaded machine and
+under the `strace` that made inotify fail. The cost grows with the file count, so the node still warns.
