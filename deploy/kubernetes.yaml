@@ -31,7 +31,7 @@ spec:
   replicas: 5
   # The cluster forms only once all five run, so no pod can wait for another to become ready.
   podManagementPolicy: Parallel
-  # Lets a restarted pod catch up before an update stops the next one.
+  # Lets a restarted pod fill its caches before an update stops the next one.
   minReadySeconds: 30
   selector:
     matchLabels: { app: lockstep }
@@ -81,8 +81,9 @@ spec:
             - { name: http, containerPort: 7700 }
             - { name: peer, containerPort: 7800 }
           # No liveness probe: restarting a node that waits for its peers never helps it.
+          # An empty or unreachable node passes /health, so a drain could then take a majority.
           readinessProbe:
-            httpGet: { path: /health, port: http }
+            httpGet: { path: /health/fresh, port: http }
             periodSeconds: 1
             failureThreshold: 2
           resources:

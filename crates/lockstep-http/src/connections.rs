@@ -34,7 +34,10 @@ enum Activity {
     Idle {
         since: Instant,
     },
-    Busy,
+    /// A pipelined request can begin before the previous response is sent.
+    Busy {
+        request_count: usize,
+    },
     Evicted,
 }
 
@@ -85,22 +88,32 @@ impl ConnectionState {
     }
 
     pub(crate) fn mark_busy(self: &Arc<Self>) -> BusyGuard {
-        self.set_activity(Activity::Busy);
+        let mut activity = self.activity.lock();
+        match &mut *activity {
+            Activity::Evicted => {}
+            Activity::Busy { request_count } => *request_count += 1,
+            _ => *activity = Activity::Busy { request_count: 1 },
+        }
         BusyGuard(self.clone())
     }
+}
 
-    fn set_activity(&self, next: Activity) {
-        let mut activity = self.activity.lock();
-        if *activity != Activity::Evicted {
-            *activity = next;
-        }
+impl BusyGuard {
+    pub(crate) fn record_response(&self) {
+        self.0.client_socket.lock().record_response();
     }
 }
 
 impl Drop for BusyGuard {
     fn drop(&mut self) {
-        self.0.client_socket.lock().record_response();
-        self.0.set_activity(Activity::Idle { since: Instant::now() });
+        let mut activity = self.0.activity.lock();
+        match &mut *activity {
+            Activity::Busy { request_count: 1 } => {
+                *activity = Activity::Idle { since: Instant::now() };
+            }
+            Activity::Busy { request_count } => *request_count -= 1,
+            _ => {}
+        }
     }
 }
 
@@ -194,6 +207,7 @@ mod tests {
         let [busy, idle, unused] = [0, 1, 2].map(|socket| table.add_connection(socket).0);
         let is_evicted = |entry: &ConnectionEntry| entry.state.abort_handle.is_aborted();
         let _guard = busy.state.mark_busy();
+        drop(busy.state.mark_busy());
         drop(idle.state.mark_busy());
         assert_eq!(table.free_capacity(4), Capacity::Available);
         assert_eq!(table.free_capacity(3), Capacity::Pending);

@@ -106,10 +106,10 @@ impl Access {
 
     /// Returns what a search of `index_uid` may read.
     pub(crate) fn get_restrictions(&self, index_uid: &str) -> ApiResult<Restrictions> {
-        let rule = self.search_rules.as_ref().and_then(|rules| rules.find_rule(index_uid));
-        let filter = rule.and_then(|rule| rule.filter.as_ref());
+        let rules = self.search_rules.as_ref();
+        let filter = rules.and_then(|rules| rules.find_filter(index_uid)?.1);
         let mut restrictions = Restrictions::new(filter, self.get_excluded_attributes())?;
-        if let Some(patterns) = rule.and_then(|rule| rule.exclude_attributes.clone()) {
+        for patterns in rules.iter().flat_map(|rules| rules.iterate_index_exclusions(index_uid)) {
             restrictions.exclude_attributes(patterns);
         }
         Ok(restrictions)
@@ -120,8 +120,8 @@ impl Access {
     pub(crate) fn memoize_restrictions(&self) -> impl FnMut(&str) -> ApiResult<Restrictions> {
         let mut results_by_rule = HashMap::new();
         move |index_uid| {
-            let rule = self.search_rules.as_ref().and_then(|rules| rules.find_rule(index_uid));
-            let entry = results_by_rule.entry(rule.map(std::ptr::from_ref));
+            let rule = self.search_rules.as_ref().and_then(|rules| rules.find_filter(index_uid));
+            let entry = results_by_rule.entry(rule.map(|(pattern, _)| pattern));
             entry.or_insert_with(|| self.get_restrictions(index_uid)).clone()
         }
     }

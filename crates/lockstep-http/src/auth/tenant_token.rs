@@ -10,15 +10,21 @@ use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use ring::hmac;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 
 use super::build_invalid_key_error;
 use crate::response::{ApiResult, api_error};
 
+/// The restrictions of a key or a rule, as [`normalize_claim_name`] returns them. RFC 7519 requires
+/// that any other unknown claim is ignored.
+const RESTRICTION_NAMES: [&str; 7] =
+    ["action", "excludeattribute", "excludedattribute", "expiresat", "filter", "index", "indexe"];
+
 #[derive(Deserialize)]
 struct Header {
     alg: String,
+    crit: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -28,14 +34,42 @@ struct Claims {
     search_rules: SearchRules,
     exp: Option<f64>,
     nbf: Option<f64>,
+    aud: Option<IgnoredAny>,
+    #[serde(flatten)]
+    other_claims: BTreeMap<String, IgnoredAny>,
+}
+
+/// Removes the letter case, the separators and a plural `s`.
+fn normalize_claim_name(name: &str) -> String {
+    name.replace(['_', '-'], "").to_lowercase().trim_end_matches('s').to_owned()
+}
+
+impl Claims {
+    /// Refuses a restriction that the node would not apply.
+    fn check_restrictions(&self) -> ApiResult<()> {
+        if self.aud.is_some() {
+            return Err(build_decode_error("`aud` names an audience, and this cluster has none"));
+        }
+        let is_restriction =
+            |name: &&String| RESTRICTION_NAMES.contains(&normalize_claim_name(name).as_str());
+        if let Some(name) = self.other_claims.keys().find(is_restriction) {
+            return Err(build_decode_error(format!(
+                "the top-level claim `{name}` restricts nothing. Put index patterns, `filter` and \
+                 `excludeAttributes` in `searchRules`, and the expiry in `exp`"
+            )));
+        }
+        (self.search_rules.iterate_exclusions())
+            .try_for_each(ExcludedAttributes::validate_patterns)
+            .map_err(|cause| build_decode_error(format!("in `excludeAttributes`: {cause}")))
+    }
 }
 
 /// Unknown fields are refused: a misspelled `filter` would expose every document.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub(super) struct SearchRule {
-    pub filter: Option<Value>,
-    pub exclude_attributes: Option<Arc<[String]>>,
+    filter: Option<Value>,
+    exclude_attributes: Option<Arc<[String]>>,
 }
 
 #[derive(Deserialize)]
@@ -58,14 +92,33 @@ impl SearchRules {
         }
     }
 
-    /// Returns the most specific rule: an exact name, or else the longest prefix.
-    pub(super) fn find_rule(&self, index_uid: &str) -> Option<&SearchRule> {
-        let Self::RulesByPattern(rules) = self else { return None };
-        let (_, rule) = rules
-            .iter()
-            .filter(|(pattern, _)| matches_index_pattern(pattern, index_uid))
-            .max_by_key(|(pattern, _)| (!pattern.ends_with('*'), pattern.len()))?;
-        rule.as_ref()
+    fn iterate_matching_rules(
+        &self,
+        index_uid: &str,
+    ) -> impl Iterator<Item = (&String, &Option<SearchRule>)> {
+        let rules = match self {
+            Self::Patterns(_) => None,
+            Self::RulesByPattern(rules) => Some(rules),
+        };
+        rules.into_iter().flatten().filter(|(pattern, _)| matches_index_pattern(pattern, index_uid))
+    }
+
+    /// Returns the most specific pattern, an exact name or else the longest prefix, with its filter.
+    /// That pattern determines which other patterns match.
+    pub(super) fn find_filter(&self, index_uid: &str) -> Option<(&str, Option<&Value>)> {
+        let rules = self.iterate_matching_rules(index_uid);
+        let (pattern, rule) =
+            rules.max_by_key(|(pattern, _)| (!pattern.ends_with('*'), pattern.len()))?;
+        Some((pattern, rule.as_ref().and_then(|rule| rule.filter.as_ref())))
+    }
+
+    /// Returns the `excludeAttributes` of every rule that matches `index_uid`.
+    pub(super) fn iterate_index_exclusions(
+        &self,
+        index_uid: &str,
+    ) -> impl Iterator<Item = Arc<[String]>> {
+        let rules = self.iterate_matching_rules(index_uid);
+        rules.filter_map(|(_, rule)| rule.as_ref()?.exclude_attributes.clone())
     }
 
     pub(super) fn has_exclusions(&self) -> bool {
@@ -105,7 +158,11 @@ impl<'a> TenantToken<'a> {
     pub(super) fn decode(text: &'a str) -> ApiResult<Self> {
         let (message, signature) = text.rsplit_once('.').ok_or_else(build_invalid_key_error)?;
         let (header, claims) = message.split_once('.').ok_or_else(build_invalid_key_error)?;
-        let algorithm = match decode_segment::<Header>(header)?.alg.as_str() {
+        let header: Header = decode_segment(header)?;
+        if header.crit.is_some() {
+            return Err(build_decode_error("`crit` requires an extension that is not supported"));
+        }
+        let algorithm = match header.alg.as_str() {
             "HS256" => hmac::HMAC_SHA256,
             "HS384" => hmac::HMAC_SHA384,
             "HS512" => hmac::HMAC_SHA512,
@@ -133,6 +190,7 @@ impl<'a> TenantToken<'a> {
         if !key_values.iter().any(is_signer) {
             return Err(build_decode_error("InvalidSignature"));
         }
+        self.claims.check_restrictions()?;
         let Claims { search_rules, exp, nbf, .. } = self.claims;
         let now_seconds = (now / 1_000_000) as f64;
         if let Some(expiry) = exp.filter(|expiry| now_seconds > *expiry) {
@@ -147,8 +205,6 @@ impl<'a> TenantToken<'a> {
                 "Tenant token is not valid before `{start}`."
             ));
         }
-        (search_rules.iterate_exclusions().try_for_each(ExcludedAttributes::validate_patterns))
-            .map_err(|cause| build_decode_error(format!("in `excludeAttributes`: {cause}")))?;
         Ok((search_rules, exp.map(|expiry| ((expiry + 1.0) * 1e6) as TimestampMicros)))
     }
 }

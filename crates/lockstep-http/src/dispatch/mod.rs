@@ -2,6 +2,7 @@
 
 mod forwarded;
 mod router;
+mod write_checks;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ use crate::response::{
 const KEY_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the first health checks wait for the comparison of master keys.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(200);
+/// Sent by a load balancer that retries every 503, and would repeat the wait for `minTaskUid`.
+const MIN_TASK_STATUS_HEADER: &str = "lockstep-min-task-status";
 
 pub(crate) async fn handle_request(
     api: &Arc<Api>,
@@ -65,7 +68,8 @@ pub(crate) async fn handle_request(
                 if error.is_some_and(|error| error.code == ErrorCode::TooManySearchRequests) {
                     api.search_admission.pace_refusal().await;
                 }
-                compress_response(api, encoding, response).await
+                let response = compress_response(api, encoding, response).await;
+                response.map(|body| request.hold_connection_until_sent(body))
             }
             Err(status) => build_empty_response(status),
         }
@@ -124,6 +128,11 @@ async fn serve_and_record(api: &Api, request: &mut Request) -> Response {
     } else {
         let duration_micros = duration.as_micros() as u64;
         tracing::debug!(method, route, status, code, duration_micros, "request served");
+    }
+    if error.is_some_and(|error| error.code == ErrorCode::MinTaskNotApplied)
+        && request.head.headers.get(MIN_TASK_STATUS_HEADER).is_some_and(|value| value == "412")
+    {
+        *response.status_mut() = StatusCode::PRECONDITION_FAILED;
     }
     response
 }
@@ -228,6 +237,10 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     request.validate_head()?;
     if has_unexpected_body {
         request.body.expect_empty().boxed().await?;
+    }
+    if changes_cluster(route) {
+        write_checks::refuse_preconditions(request)?;
+        write_checks::refuse_excluded_version(api, request, &access)?;
     }
     if route.registers_task {
         admit_write(api, request).boxed().await?;

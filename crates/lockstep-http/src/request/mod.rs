@@ -7,6 +7,7 @@ mod route;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hyper::http::request::Parts;
 use lockstep_cluster::WritePermit;
 use lockstep_parameters::{FromParameter, parse_body};
@@ -48,6 +49,18 @@ pub(crate) struct Request {
     pub write_permit: Option<WritePermit>,
     busy_guard: Option<BusyGuard>,
     usage_guard: Option<UsageGuard>,
+}
+
+/// A response body, which hyper drops once the socket has accepted its last byte.
+struct GuardedBody {
+    body: Bytes,
+    _guards: (BusyGuard, Option<UsageGuard>),
+}
+
+impl AsRef<[u8]> for GuardedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 impl Request {
@@ -115,6 +128,14 @@ impl Request {
         self.credential = access.credential.clone();
         self.has_exclusions = access.has_exclusions();
         Ok(access)
+    }
+
+    /// Ends an authorized request. Its connection is not evicted, and counts toward its key's share,
+    /// until the returned `body` is sent.
+    pub(crate) fn hold_connection_until_sent(self, body: Bytes) -> Bytes {
+        let Some(busy_guard) = self.busy_guard else { return body };
+        busy_guard.record_response();
+        Bytes::from_owner(GuardedBody { body, _guards: (busy_guard, self.usage_guard) })
     }
 
     /// Refuses a read that the search queue would refuse.

@@ -14,6 +14,8 @@ use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
 };
 
+use super::system_limits::read_free_cgroup_bytes;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKS_PER_PURGE: u64 = 10;
 
@@ -141,7 +143,8 @@ fn read_missing_heap_bytes(max_heap_bytes: u64) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let index_bytes =
         parse_size_bytes(&status, "RssFile:")? + parse_size_bytes(&status, "RssShmem:")?;
-    let free_bytes = parse_size_bytes(&fs::read_to_string("/proc/meminfo").ok()?, "MemFree:")?;
+    let free_bytes = parse_size_bytes(&fs::read_to_string("/proc/meminfo").ok()?, "MemFree:")?
+        .min(read_free_cgroup_bytes());
     let heap_bytes = parse_size_bytes(&status, "RssAnon:")?;
     Some(compute_missing_bytes(heap_bytes, max_heap_bytes, index_bytes, free_bytes))
 }

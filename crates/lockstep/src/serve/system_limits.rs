@@ -32,21 +32,45 @@ fn compute_connection_limit(file_limit: u64) -> usize {
 
 /// Returns the default budget, or half of the process's memory limit if that is less.
 pub(super) fn get_default_memory_budget_bytes() -> u64 {
-    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit_bytes = read_cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups);
+    let limit_bytes = read_own_cgroup_memory().iter().map(|memory| memory.limit_bytes).min();
     MemoryBudget::DEFAULT_LIMIT_BYTES.min(limit_bytes.unwrap_or(u64::MAX) / 2)
 }
 
-/// Returns the lowest limit of the process's cgroup and its ancestors, under cgroup v1 or v2.
-fn read_cgroup_limit_bytes(root: &Path, cgroups: &str) -> Option<u64> {
+/// Returns how much more memory the process's cgroups allow before they evict its page cache.
+pub(super) fn read_free_cgroup_bytes() -> u64 {
+    let get_free_bytes =
+        |memory: &CgroupMemory| memory.limit_bytes.saturating_sub(memory.used_bytes);
+    read_own_cgroup_memory().iter().map(get_free_bytes).min().unwrap_or(u64::MAX)
+}
+
+#[derive(Debug, PartialEq)]
+struct CgroupMemory {
+    limit_bytes: u64,
+    /// Includes the page cache.
+    used_bytes: u64,
+}
+
+fn read_own_cgroup_memory() -> Vec<CgroupMemory> {
+    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    read_cgroup_memory(Path::new("/sys/fs/cgroup"), &cgroups)
+}
+
+/// Returns each limit of the process's cgroup and its ancestors, under cgroup v1 or v2.
+fn read_cgroup_memory(root: &Path, cgroups: &str) -> Vec<CgroupMemory> {
     let paths = cgroups.lines().filter_map(|line| line.splitn(3, ':').nth(2)?.strip_prefix('/'));
     let files = paths.flat_map(|path| Path::new(path).ancestors()).flat_map(|path| {
         [
-            root.join(path).join("memory.max"),
-            root.join("memory").join(path).join("memory.limit_in_bytes"),
+            (root.join(path), "memory.max", "memory.current"),
+            (root.join(path), "memory.high", "memory.current"),
+            (root.join("memory").join(path), "memory.limit_in_bytes", "memory.usage_in_bytes"),
         ]
     });
-    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    let memory = files.filter_map(|(directory, limit_name, usage_name)| {
+        let read_bytes = |name| fs::read_to_string(directory.join(name)).ok()?.trim().parse().ok();
+        let limit_bytes = read_bytes(limit_name)?;
+        Some(CgroupMemory { limit_bytes, used_bytes: read_bytes(usage_name).unwrap_or(0) })
+    });
+    memory.collect()
 }
 
 /// Closes the subdirectories that an earlier release created to other users. The data directory
@@ -75,12 +99,19 @@ mod tests {
     }
 
     #[test]
-    fn the_lowest_cgroup_limit_applies() {
+    fn every_limit_of_a_cgroup_and_its_ancestors_applies() {
         let root = tempfile::tempdir().unwrap();
+        let write_file = |path, text| fs::write(root.path().join(path), text).unwrap();
+        let read_memory = || read_cgroup_memory(root.path(), "0::/pod/container\n");
         fs::create_dir_all(root.path().join("pod/container")).unwrap();
-        fs::write(root.path().join("pod/container/memory.max"), "max\n").unwrap();
-        assert_eq!(read_cgroup_limit_bytes(root.path(), "0::/pod/container\n"), None);
-        fs::write(root.path().join("pod/memory.max"), "2048\n").unwrap();
-        assert_eq!(read_cgroup_limit_bytes(root.path(), "0::/pod/container\n"), Some(2048));
+        write_file("pod/container/memory.max", "max\n");
+        assert_eq!(read_memory(), []);
+        write_file("pod/container/memory.high", "1024\n");
+        write_file("pod/container/memory.current", "1000\n");
+        write_file("pod/memory.max", "2048\n");
+        write_file("pod/memory.current", "1500\n");
+        let expected = [(1024, 1000), (2048, 1500)]
+            .map(|(limit_bytes, used_bytes)| CgroupMemory { limit_bytes, used_bytes });
+        assert_eq!(read_memory(), expected);
     }
 }

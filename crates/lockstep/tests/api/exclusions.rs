@@ -203,11 +203,8 @@ async fn rules_that_would_restrict_less_than_they_say_are_refused() -> Result<()
 
 /// Sends `documents` to both twin indexes with a restricted key. Returns whether the tasks or the
 /// visible documents differ.
-async fn compare_twin_writes(settings: Value, documents: &[Value]) -> Result<bool> {
+async fn compare_twin_writes(documents: &[Value]) -> Result<bool> {
     let (_cluster, master) = start_cluster(1, &[]).await?;
-    for path in ["/indexes/first/settings", "/indexes/other/settings"] {
-        master.run_task(Method::PATCH, path, &settings).await?;
-    }
     let definition = json!({
         "actions": ["*"], "indexes": ["*"], "excludeAttributes": ["secret"], "expiresAt": null,
     });
@@ -236,15 +233,33 @@ async fn compare_twin_writes(settings: Value, documents: &[Value]) -> Result<boo
 async fn no_write_outcome_depends_on_an_excluded_value() -> Result<()> {
     let documents =
         [json!({"id": 1, "secret": 10}), json!({"id": 1, "secret.part": 10}), json!({"id": 1})];
-    assert!(!compare_twin_writes(json!({}), &documents).await?);
+    assert!(!compare_twin_writes(&documents).await?);
     Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outcome depends on the excluded version")]
-async fn no_write_outcome_depends_on_an_excluded_version() {
-    let (settings, documents) =
-        (json!({"versionAttribute": "secret"}), [json!({"id": 1, "secret": 15, "stock": 1})]);
-    let is_different = compare_twin_writes(settings, &documents).await.unwrap();
-    assert!(!is_different, "the outcome depends on the excluded version");
+async fn a_key_that_excludes_the_version_cannot_compare_with_it() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    let settings = json!({"versionAttribute": "secret"});
+    master.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    master.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1, "secret": 10}])).await?;
+    let writes = [
+        (Method::POST, "", json!([{"id": 1, "secret": 15}])),
+        (Method::PUT, "?version=15", json!([{"id": 1, "stock": 1}])),
+        (Method::POST, "/delete-batch?version=15", json!([1])),
+        (Method::DELETE, "/1?version=15", json!({})),
+    ];
+    for (pattern, expected_status) in [("secret", 403), ("sec*", 403), ("cost", 202)] {
+        let definition = json!({
+            "actions": ["*"], "indexes": ["*"], "excludeAttributes": [pattern], "expiresAt": null,
+        });
+        let key = master.send_json(Method::POST, "/keys", &definition).await?.into_success()?;
+        let client = replace_credential(&master, key["key"].as_str())?;
+        for (method, suffix, body) in &writes {
+            let path = format!("{DOCUMENTS_PATH}{suffix}");
+            let response = client.send_json(method.clone(), &path, body).await?;
+            assert_eq!(response.status, expected_status, "{pattern}: {method} {path}");
+        }
+    }
+    Ok(())
 }

@@ -29,5 +29,6 @@ mod support;
 mod tasks;
 mod tenant_tokens;
 mod transport;
+mod unsupported_requests;
 mod upgrades;
 mod write_order;

@@ -10,11 +10,13 @@ use serde_json::{Value, json};
 use crate::support::*;
 
 /// Signs with HMAC-SHA256, whatever `algorithm_name` the header states.
-pub fn sign_token(key: &Value, algorithm_name: &str, mut claims: Value) -> String {
+pub fn sign_token(key: &Value, algorithm_name: &str, claims: Value) -> String {
+    sign_token_with_header(key, json!({"alg": algorithm_name}), claims)
+}
+
+fn sign_token_with_header(key: &Value, header: Value, mut claims: Value) -> String {
     claims["apiKeyUid"] = key["uid"].clone();
-    let message = [json!({"alg": algorithm_name}), claims]
-        .map(|part| URL_SAFE_NO_PAD.encode(part.to_string()))
-        .join(".");
+    let message = [header, claims].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
     let signing_key = hmac::Key::new(hmac::HMAC_SHA256, key["key"].as_str().unwrap().as_bytes());
     format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&signing_key, message.as_bytes())))
 }
@@ -75,6 +77,56 @@ async fn invalid_tokens_are_refused() -> Result<()> {
         assert_error(&response, 403, "invalid_api_key");
     }
     cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn a_token_is_refused_if_it_has_a_restriction_that_is_not_applied() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    load_parts(&master).await?;
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let search = async |header: Value, name: &str| {
+        let claims = json!({"searchRules": ["*"], name: "shop"});
+        let token = sign_token_with_header(&key, header, claims);
+        anyhow::Ok(replace_credential(&master, Some(&token))?.get(SEARCH_PATH).await?)
+    };
+    for name in ["aud", "filter", "Filters", "exclude_attributes", "indexes", "expiresAt"] {
+        assert_error(&search(json!({"alg": "HS256"}), name).await?, 403, "invalid_api_key");
+    }
+    for name in ["iat", "iss", "sub", "jti", "userId"] {
+        search(json!({"alg": "HS256", "kid": "1"}), name).await?.into_success()?;
+    }
+    let header = json!({"alg": "HS256", "crit": ["region"], "region": "eu"});
+    assert_error(&search(header, "sub").await?, 403, "invalid_api_key");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_exclusions_of_every_matching_rule_apply() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    for index_uid in ["parts", "pads", "tools"] {
+        let path = format!("/indexes/{index_uid}/documents");
+        master.run_task(Method::POST, &path, &json!([{"id": 1, "cost": 2, "margin": 3}])).await?;
+    }
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let rules = json!({
+        "pa*": {"excludeAttributes": ["cost"]},
+        "parts": {"excludeAttributes": ["margin", "!cost"]},
+        "pads": null,
+        "tools": null,
+    });
+    let token = sign_token(&key, "HS256", json!({"searchRules": rules}));
+    let queries = ["tools", "pads", "parts"].map(|index_uid| json!({"indexUid": index_uid}));
+    let body = replace_credential(&master, Some(&token))?
+        .send_json(Method::POST, "/multi-search", &json!({"queries": queries}))
+        .await?
+        .into_success()?;
+    let expected = [
+        json!([{"id": 1, "cost": 2, "margin": 3}]),
+        json!([{"id": 1, "margin": 3}]),
+        json!([{"id": 1}]),
+    ];
+    assert_eq!(collect_field(&body["results"], "hits"), expected);
+    Ok(())
 }
 
 #[tokio::test]

@@ -1,11 +1,15 @@
 //! `deploy/haproxy.cfg` with a real HAProxy, which must be installed.
 
 use std::net::TcpListener;
-use std::time::Duration;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, wait_until};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 
 use crate::abandoned_writes::pause_follower_and_leader;
@@ -14,19 +18,27 @@ use crate::create_options;
 const CONFIGURATION: &str = include_str!("../../../../deploy/haproxy.cfg");
 const DOCUMENTS_PATH: &str = "/indexes/parts/documents";
 
-/// Starts HAProxy with the addresses of `cluster`. Dropping the child kills it.
 async fn start_haproxy(cluster: &Cluster) -> Result<(Child, Client)> {
+    let urls = cluster.list_clients().into_iter().map(|client| client.url);
+    start_haproxy_for_urls(urls, cluster.get_log_directory()).await
+}
+
+/// Starts HAProxy with five `node_urls`. Dropping the child kills it.
+async fn start_haproxy_for_urls(
+    node_urls: impl Iterator<Item = String>,
+    directory: &Path,
+) -> Result<(Child, Client)> {
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let mut configuration = CONFIGURATION.replace("bind :7700", &format!("bind {address}"));
-    for (number, client) in (1..).zip(cluster.list_clients()) {
-        let node_address = client.url.trim_start_matches("http://");
+    for (number, url) in (1..).zip(node_urls) {
+        let node_address = url.trim_start_matches("http://");
         configuration =
             configuration.replace(&format!("node{number}.example.com:7700"), node_address);
     }
     ensure!(!configuration.contains(":7700"), "an address was not replaced");
-    let path = cluster.get_scratch_directory().join("haproxy.cfg");
+    let path = directory.join("haproxy.cfg");
     std::fs::write(&path, configuration)?;
-    let log = std::fs::File::create(cluster.get_log_directory().join("haproxy.log"))?;
+    let log = std::fs::File::create(directory.join("haproxy.log"))?;
     let mut command = Command::new("haproxy");
     let child = command.arg("-f").arg(path).stderr(log).kill_on_drop(true).spawn();
     let child = child.context("cannot start `haproxy`; install it and put it in PATH")?;
@@ -121,4 +133,65 @@ async fn reads_of_tasks_and_batches_are_retried_when_their_node_pauses() -> Resu
         cluster.resume_node(follower);
     }
     cluster.verify_convergence().await
+}
+
+/// Passes health checks, and closes the connection of every other request once its JSON body has
+/// arrived. Counts those requests in `request_count`.
+async fn serve_as_failing_node(listener: tokio::net::TcpListener, request_count: Arc<AtomicUsize>) {
+    while let Ok((mut stream, _)) = listener.accept().await {
+        let request_count = request_count.clone();
+        tokio::spawn(async move {
+            let mut request = Vec::new();
+            while stream.read_buf(&mut request).await? > 0 {
+                if request.starts_with(b"GET /health") && request.ends_with(b"\r\n\r\n") {
+                    let response =
+                        "HTTP/1.1 200 OK\r\ncontent-length: 2\r\nconnection: close\r\n\r\n{}";
+                    return stream.write_all(response.as_bytes()).await;
+                } else if request.ends_with(b"}") {
+                    request_count.fetch_add(1, Ordering::Relaxed);
+                    break;
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_failed_connection_repeats_a_large_search_and_gives_a_write_500() -> Result<()> {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let urls = std::iter::repeat_n(format!("http://{}", listener.local_addr()?), 5);
+    let (request_count, directory) = (Arc::new(AtomicUsize::new(0)), tempfile::tempdir()?);
+    tokio::spawn(serve_as_failing_node(listener, request_count.clone()));
+    let (_haproxy, proxy) = start_haproxy_for_urls(urls, directory.path()).await?;
+    // HAProxy closes a reused connection instead of answering with an error.
+    let send_on_new_connection = async |method, path, body| {
+        Client::new(&proxy.name, &proxy.url, None)?.send_json(method, path, &body).await
+    };
+
+    let response = send_on_new_connection(Method::PUT, DOCUMENTS_PATH, json!({"id": 1})).await?;
+    assert_eq!((response.status, response.get_error_code()), (500, "write_outcome_unknown"));
+    assert_eq!(request_count.swap(0, Ordering::Relaxed), 1);
+
+    let search = json!({"filter": format!("shop = {}", "1".repeat(60_000))});
+    let response = send_on_new_connection(Method::POST, "/indexes/parts/search", search).await?;
+    assert_eq!((response.status, response.get_error_code()), (502, "replica_unavailable"));
+    assert_eq!(request_count.load(Ordering::Relaxed), 6);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_search_waits_for_its_min_task_only_once() -> Result<()> {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let cluster = Cluster::start(create_options()).await?;
+    let (_haproxy, proxy) = start_haproxy(&cluster).await?;
+    let uid = proxy.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
+    let search = json!({"minTaskUid": uid + 1, "minTaskTimeoutMs": TIMEOUT.as_millis() as u64});
+    let start_time = Instant::now();
+    let response = proxy.send_json(Method::POST, "/indexes/parts/search", &search).await?;
+    assert_eq!((response.status, response.get_error_code()), (503, "min_task_not_applied"));
+    assert!(start_time.elapsed() < 2 * TIMEOUT, "waited {:?}", start_time.elapsed());
+    Ok(())
 }
