@@ -1,6 +1,7 @@
 //! Selects the values of a facet. The count of each is the total of the filter `attribute = "value"`.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use lockstep_index::FacetOrder;
 use lockstep_index::columns::{ColumnValue, Number, ValueCount, ValueKey};
@@ -11,21 +12,23 @@ use lockstep_types::{WorkContext, WorkError};
 const RETAINED_VALUE_UNITS: u64 = 500;
 /// A facet in count order drops its rarest values when it has this many more than twice its limit.
 const MIN_DROPPED_VALUE_COUNT: usize = 1024;
+/// These numbers are written with at most 19 digits.
+const SHORT_MAGNITUDES: Range<f64> = 0.01..1e19;
 
-pub(crate) struct ValueSelection<'a, 's> {
+pub(crate) struct ValueSelection<'s> {
     pub order: FacetOrder,
     pub limit: usize,
     /// Tests a spelling.
     pub accept: Option<&'s dyn Fn(ColumnValue) -> bool>,
-    /// Returns how many documents or groups count for both a JSON number and a string.
-    pub count_overlap: &'s dyn Fn([ColumnValue<'a>; 2]) -> u64,
+    /// Returns how many documents or groups count for both values.
+    pub count_overlap: &'s dyn Fn([ColumnValue; 2]) -> u64,
     pub work: &'s WorkContext,
 }
 
-impl<'a> ValueSelection<'a, '_> {
+impl ValueSelection<'_> {
     /// Returns the first `limit` values in `order`, each in its smallest accepted spelling.
     /// `spellings` ascend.
-    pub fn select_values(
+    pub fn select_values<'a>(
         &self,
         spellings: impl Iterator<Item = ValueCount<'a>>,
     ) -> Result<Vec<ValueCount<'a>>, WorkError> {
@@ -50,6 +53,7 @@ impl<'a> ValueSelection<'a, '_> {
             }
             if let (ValueKey::Number(number), "") = (value.key, value.normalized) {
                 numbers.push((number, count));
+                count += self.count_long_spelling(number);
             }
             let Some(value) = shown else { continue };
             if let Some((number, number_count)) = find_equal_entry(value, &numbers) {
@@ -74,6 +78,24 @@ impl<'a> ValueSelection<'a, '_> {
         Ok(values)
     }
 
+    /// Counts the documents that have `number` only as a string of over 19 digits. That is no numeric
+    /// string, so `alpha` order may reach its limit between the two.
+    #[inline]
+    fn count_long_spelling(&self, number: Number) -> u64 {
+        if self.order != FacetOrder::Alpha || SHORT_MAGNITUDES.contains(&number.to_f64().abs()) {
+            return 0;
+        }
+        let text = &number.to_string();
+        let string = ColumnValue::from_text(text, text);
+        match string.key {
+            ValueKey::Number(_) => 0,
+            ValueKey::String(_) => {
+                (self.count_overlap)([string; 2])
+                    - (self.count_overlap)([ColumnValue::from_number(number), string])
+            }
+        }
+    }
+
     fn must_trim(&self, value_count: usize) -> bool {
         match self.order {
             FacetOrder::Alpha => value_count >= self.limit,
@@ -83,7 +105,7 @@ impl<'a> ValueSelection<'a, '_> {
         }
     }
 
-    fn keep_first(&self, values: &mut Vec<ValueCount<'a>>) {
+    fn keep_first(&self, values: &mut Vec<ValueCount<'_>>) {
         if self.order != FacetOrder::Alpha {
             values.sort_by_key(|entry| Reverse(entry.count));
         }

@@ -133,7 +133,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             if matches.count_documents() > 0 {
                 let field = Filter::open_field(filter, segment, request.path);
                 matches.count_facet(&field, request.get_value_limit(), &mut counts);
-                fields.extend(field.is_multi_valued().then_some((field, matches)));
+                fields.push((field, matches));
             }
         }
         Ok(ValueCounts::Documents(counts, fields))
@@ -190,7 +190,7 @@ type ValueGroups<'a> = (ColumnValue<'a>, Bitmap);
 
 /// What one [`FacetCounter`] has found for one facet.
 enum ValueCounts<'a, 'm> {
-    /// With the fields in which a document can have several values, and their matches.
+    /// With the field and the matches of each segment.
     Documents(FacetCounts<'a>, Vec<(FieldView<'a>, &'m MatchSet<'a>)>),
     Groups(Vec<ValueGroups<'a>>),
 }
@@ -209,9 +209,10 @@ impl<'a> ValueCounts<'a, '_> {
     }
 
     /// Returns how many documents or groups count for both `values`.
-    fn count_overlap(&self, values: [ColumnValue<'a>; 2]) -> u64 {
+    fn count_overlap(&self, values: [ColumnValue<'_>; 2]) -> u64 {
         match self {
             Self::Documents(_, fields) => (fields.iter())
+                .filter(|(field, _)| field.is_multi_valued() || values[0] == values[1])
                 .map(|(field, matches)| field.count_overlap(values, matches.get_documents()))
                 .sum(),
             Self::Groups(groups) => {
@@ -250,7 +251,8 @@ impl<'a> Facet<'a> {
     ) -> Result<Self, ApiError> {
         let parts: SmallVec<[_; 1]> =
             counters.iter().map(|counter| counter.count_values(request)).try_collect()?;
-        let count_overlap = |values| parts.iter().map(|part| part.count_overlap(values)).sum();
+        let count_overlap =
+            |values: [ColumnValue; 2]| parts.iter().map(|part| part.count_overlap(values)).sum();
         let selection = ValueSelection {
             order: request.order,
             limit: request.limit,

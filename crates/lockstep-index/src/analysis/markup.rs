@@ -34,9 +34,11 @@ pub fn read_entity(text: &str, offset: usize) -> Option<(usize, Cow<'_, str>)> {
         .take(MAX_ENTITY_BYTES)
         .take_while(is_name_byte);
     let entity = text.get(offset..offset + name.count() + 2).filter(|it| it.ends_with(';'))?;
-    let characters = htmlize::unescape(entity);
-    // The library also decodes the start of `&notes;`.
-    let is_whole = !characters.ends_with(';') || characters == ";";
+    // The library also decodes the start of `&notes;`. A feed in capitals has `&UUML;`.
+    let is_whole = |characters: &Cow<'_, str>| !characters.ends_with(';') || characters == ";";
+    let characters = Some(htmlize::unescape(entity))
+        .filter(is_whole)
+        .or_else(|| Some(htmlize::unescape(entity.to_ascii_lowercase())).filter(is_whole))?;
     // The names of mathematical and other rare symbols occur in plain text, as in `male&female;`.
     let is_common = |it: char| {
         it.is_alphabetic()
@@ -45,7 +47,7 @@ pub fn read_entity(text: &str, offset: usize) -> Option<(usize, Cow<'_, str>)> {
     let is_plain_text = !entity.starts_with("&#")
         && text[..offset].ends_with(char::is_alphabetic)
         && !characters.starts_with(is_common);
-    (is_whole && !is_plain_text).then_some((entity.len(), characters))
+    (!is_plain_text).then_some((entity.len(), characters))
 }
 
 /// A text whose entities are replaced by their characters.

@@ -191,6 +191,9 @@ pub fn visit_variants(
             }
         }
         TokenKind::Number => {
+            if token.text != token.term {
+                visit(token.text, 1);
+            }
             if let Some((whole, fraction)) = split_mixed_number(token) {
                 visit(whole, 1);
                 // `2 1/2` may also be two numbers.

@@ -244,6 +244,7 @@ fn tags_are_separators_and_entities_are_decoded() {
             "driver_s m+8_x_30 in 1/2 12 😀",
         ),
         ("&notes; &amp;uuml; &check; a&#150;b &fjlig;ord &#; &", "notes|uuml|a_b fjord"),
+        ("K&UUML;HLER 2&NBSP;M R&Amp;D", "kuhler 2 m r_d"),
         ("<section>Ceramic</section> <del>old</del> pad", "ceramic|old pad"),
         ("male&female; piston&ring; R&D; x", "male_female|piston_ring|r_d|x"),
     ] {

@@ -163,14 +163,20 @@ impl Builder<'_> {
         let (number, coverage) =
             (self.text.get_term(term.first_token), Coverage::from_span(index, index));
         query.number_terms |= coverage.terms;
-        query.add_term(coverage, (Verbatim, Scope::All), Namespace::Words, number, false);
+        // `3.0` equals `3`, but its own spelling ranks first.
+        let spelling = self.text.get_word(term.first_token);
+        let kind = if spelling == number { Verbatim } else { Equivalent };
+        query.add_term(coverage, (kind, Scope::All), Namespace::Words, number, false);
+        if spelling != number {
+            query.add_term(coverage, (Verbatim, Scope::All), Namespace::Variants, spelling, false);
+        }
         query.add_term(coverage, (Equivalent, Scope::All), Namespace::Variants, number, false);
         // One group of a longer code is not split further.
         let is_alone = term.gap >= Gap::Space
             && self.text.terms.get(index + 1).is_none_or(|next| next.gap >= Gap::Space);
         if is_alone
             && (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
-            && is_integer(self.text.get_word(term.first_token))
+            && is_integer(spelling)
         {
             for offset in 1..number.len() {
                 let key = create_pair_key(&number[..offset], &number[offset..]);

@@ -175,3 +175,17 @@ fn each_count_equals_the_total_of_the_filter_on_its_value() {
         }
     }
 }
+
+#[test]
+fn a_long_number_at_the_value_limit_counts_its_string() {
+    let values = [json!(u64::MAX), json!(u64::MAX.to_string()), json!("0a"), json!("0b")];
+    let engine = TestEngine::with_index(
+        json!({"filterableAttributes": ["value", "id"], "faceting": {"maxValuesPerFacet": 1}}),
+        values.iter().zip(0..).map(|(value, id)| json!({"id": id, "value": value})).collect(),
+    );
+    for distinct in [None, Some("id")] {
+        let response =
+            engine.run_search(json!({"facets": ["value"], "distinct": distinct})).unwrap();
+        assert_eq!(response["facetDistribution"]["value"], json!({u64::MAX.to_string(): 2}));
+    }
+}

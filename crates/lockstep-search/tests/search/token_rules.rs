@@ -131,7 +131,12 @@ fn decimals_match_if_their_values_are_equal() {
             (format!("\"{number} mm\""), "Shim [N mm]"),
         ] {
             let expected = ids.iter().map(|&id| (id, format.replace('N', &spellings[id])));
-            assert_eq!(search_names(&engine, &query), expected.collect_vec(), "{query}");
+            let actual = search_names(&engine, &query).into_iter().sorted();
+            assert_eq!(actual.collect_vec(), expected.collect_vec(), "{query}");
+        }
+        if number.contains('.') && number.ends_with('0') {
+            let hits = search_names(&engine, &format!("{number} "));
+            assert!(hits.is_sorted_by_key(|hit| spellings[hit.0] != number), "{number}: {hits:?}");
         }
         let response = price_engine.run_search(json!({"q": format!("{number} "), "limit": 1000}));
         let actual = get_ids(&response.unwrap()["hits"]).into_iter().map(|id| id as usize - 9000);

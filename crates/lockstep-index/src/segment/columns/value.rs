@@ -132,7 +132,7 @@ impl<'a> ColumnValue<'a> {
         Self { key: ValueKey::Number(number), normalized: EMPTY_TEXT, original: EMPTY_TEXT }
     }
 
-    pub(super) fn from_text(normalized: &'a str, original: &'a str) -> Self {
+    pub fn from_text(normalized: &'a str, original: &'a str) -> Self {
         let key =
             Number::from_text(normalized).map_or(ValueKey::String(normalized), ValueKey::Number);
         Self { key, normalized, original }
