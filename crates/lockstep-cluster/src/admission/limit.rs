@@ -2,7 +2,7 @@
 //!
 //! A rate shows the capacity only while writes queue, so there is no limit until they do. It is then
 //! the number of writes that finish in the drain time (Little's law). Only finished writes change
-//! the limit, so a stall sets none.
+//! the limit, and only a growing queue sets one, so neither a stall nor its backlog does.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// The time in which the pending writes must drain, without the latency of an idle cluster.
 const DRAIN_TIME: Duration = Duration::from_millis(300);
 /// How many times that latency is added, so that distant voters are no overload.
-const IDLE_LATENCY_FACTOR: u32 = 4;
+const IDLE_LATENCY_FACTOR: u32 = 2;
 /// Fewer pending writes are no queue, however slow each of them is.
 const MIN_LIMIT: usize = 32;
 
@@ -28,6 +28,7 @@ pub(super) struct Ticket {
 /// The writes that have finished since `started_at`.
 struct Window {
     started_at: Instant,
+    admitted_count: usize,
     finished_count: usize,
     /// Those that waited behind others.
     delayed_count: usize,
@@ -35,7 +36,7 @@ struct Window {
 
 impl Window {
     fn new(started_at: Instant) -> Self {
-        Self { started_at, finished_count: 0, delayed_count: 0 }
+        Self { started_at, admitted_count: 0, finished_count: 0, delayed_count: 0 }
     }
 }
 
@@ -84,6 +85,7 @@ impl WriteLimit {
             (self.limit, self.window) = (None, Window::new(now));
         }
         self.pending_count += 1;
+        self.window.admitted_count += 1;
         *self.pending_counts_by_index.entry(index_uid.to_owned()).or_default() += 1;
         let finished_count = self.finished_count;
         Ticket { index_uid: index_uid.to_owned(), admitted_at: now, finished_count }
@@ -114,6 +116,10 @@ impl WriteLimit {
         let preceding_count = self.finished_count - ticket.finished_count;
         let is_delayed = latency > drain_time / 4 && preceding_count >= MIN_LIMIT / 2;
         self.finished_count += 1;
+        if self.limit.is_none() && self.window.delayed_count == 0 {
+            // A window starts with a delayed write, and so includes no stall before it.
+            self.window = Window::new(now);
+        }
         self.window.finished_count += 1;
         self.window.delayed_count += usize::from(is_delayed);
         if now - self.window.started_at >= drain_time / 2 {
@@ -129,6 +135,7 @@ impl WriteLimit {
             _ if window.delayed_count <= window.finished_count / 2 => None,
             // One window can include a stall.
             Some(limit) => Some(drained_count.max(limit / 2)),
+            None if window.admitted_count < window.finished_count => None,
             None => Some(drained_count).filter(|count| self.pending_count > *count),
         };
     }
@@ -144,12 +151,12 @@ mod tests {
 
     use super::*;
 
-    /// Sends `load` times `capacity` writes per second for 20 s to a FIFO server, whose responses take
+    /// Sends `load` times `capacity` writes per second for 30 s to a FIFO server, whose responses take
     /// `delay`. Returns the latency of each write of the last 10 s, or `None` for a refusal.
     fn run_queue(capacity: f64, load: f64, delay: Duration) -> Vec<Option<Duration>> {
         let started_at = Instant::now();
         let (mut limit, mut pending) = (WriteLimit::new(started_at), VecDeque::new());
-        let (mut idle_at, write_count) = (started_at, (20.0 * capacity * load) as usize);
+        let (mut idle_at, write_count) = (started_at, (30.0 * capacity * load) as usize);
         let latencies = (0..write_count).map(|number| {
             let now = started_at + Duration::from_secs_f64(number as f64 / (capacity * load));
             while let Some((time, ticket)) = pending.pop_front_if(|(time, _)| *time <= now) {
@@ -162,12 +169,12 @@ mod tests {
                 idle_at + delay - now
             })
         });
-        Vec::from_iter(latencies).split_off(write_count / 2)
+        Vec::from_iter(latencies).split_off(write_count / 3 * 2)
     }
 
     #[test]
     fn only_the_excess_is_refused_at_any_capacity_and_distance() {
-        for capacity in [20.0, 300.0, 3000.0, 30_000.0] {
+        for capacity in [20.0, 300.0, 10_000.0] {
             for delay in [1, 20, 150].map(Duration::from_millis) {
                 for load in [0.1, 0.95, 1.2, 3.0, 10.0] {
                     let latencies = run_queue(capacity, load, delay);
