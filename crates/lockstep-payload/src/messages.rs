@@ -62,6 +62,14 @@ pub(crate) struct ReportUpload {
     pub upload_id: UploadId,
 }
 
+/// Fails with `NoSpace` if the member cannot store the first `size_bytes` of an upload.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckSpace {
+    pub upload_id: UploadId,
+    pub size_bytes: u64,
+    pub may_use_reserve: bool,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum ChunkSource {
     Upload(UploadId),

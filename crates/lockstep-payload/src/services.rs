@@ -4,8 +4,8 @@ use bytes::Bytes;
 use lockstep_runtime::{Lane, Request};
 
 use crate::messages::{
-    AnnounceUpload, ChunkLocation, LocateChunk, ProbePayload, ReadChunk, RelayChunk, ReportUpload,
-    StorePayload, StoreStatus,
+    AnnounceUpload, CheckSpace, ChunkLocation, LocateChunk, ProbePayload, ReadChunk, RelayChunk,
+    ReportUpload, StorePayload, StoreStatus,
 };
 use crate::{PayloadError, PayloadStore, relay};
 
@@ -31,6 +31,7 @@ define_services! {
     AnnounceUpload => (), "payload.announce", Payload, relay::handle_announce;
     LocateChunk => Option<ChunkLocation>, "payload.locate", Payload, PayloadStore::handle_locate;
     ReportUpload => (), "payload.report", Payload, PayloadStore::handle_report;
+    CheckSpace => (), "payload.space", Payload, PayloadStore::handle_space_check;
     ReadChunk => Bytes, "payload.read", Bulk, relay::handle_read;
     ProbePayload => Bytes, "payload.probe", Payload, relay::handle_read;
     RelayChunk => Bytes, "payload.relay", Relay, relay::handle_read;

@@ -5,15 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
-use lockstep_types::{ApiError, Digest, VerifiedPayload};
+use lockstep_runtime::Priority;
+use lockstep_types::{ApiError, Digest, ErrorCode, VerifiedPayload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::local::space::check_space;
 use crate::local::staging::StagedWriter;
 use crate::messages::call_peer;
-use crate::messages::{AnnounceUpload, ChunkLocation, LocateChunk, ReportUpload, UploadContent};
+use crate::messages::{
+    AnnounceUpload, CheckSpace, ChunkLocation, LocateChunk, ReportUpload, UploadContent,
+};
 use crate::relay::get_upload;
 use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
 use crate::tracker::Tracker;
@@ -93,11 +98,20 @@ impl PayloadStore {
         while !chunk.is_empty() {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
             let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
+            let size_bytes =
+                expected_bytes.max(upload.file.get_written_bytes() + chunk.len() as u64);
             let append = async {
                 let append = timeout(config.get_chunk_timeout(), writer.append_chunks(vec![chunk]));
                 let blocked_error =
                     |_| PayloadError::Io("a write to this node's disk has timed out".into());
-                Ok(append.await.map_err(blocked_error)??)
+                match append.await.map_err(blocked_error)? {
+                    Err(PayloadError::NoSpace) => {
+                        let upload_id = announcement.upload_id;
+                        let request = CheckSpace { upload_id, size_bytes, may_use_reserve };
+                        Err(self.build_space_error(&request).await)
+                    }
+                    result => Ok(result?),
+                }
             };
             ((), chunk) = futures::try_join!(
                 append,
@@ -111,6 +125,35 @@ impl PayloadStore {
             descriptor: UploadDescriptor { size_bytes, hash, content },
             _release: Some(release),
         })
+    }
+
+    /// For an upload that does not fit on this node. Another node would accept it, unless the voters
+    /// that are known to be full leave no majority.
+    async fn build_space_error(&self, request: &CheckSpace) -> ApiError {
+        let (members, call_timeout) = (self.get_members(), self.state.config.call_timeout);
+        let calls = members.list_voter_peers().map(async |(_, address)| {
+            let result = self.state.endpoint.call(address, request, call_timeout).await;
+            matches!(result, Ok(Err(PayloadError::NoSpace)))
+        });
+        let is_voter = members.local_id.is_some_and(|id| members.voter_ids.contains(&id));
+        let full_count =
+            join_all(calls).await.into_iter().chain([is_voter]).filter(|it| *it).count();
+        if 2 * full_count >= members.voter_ids.len() {
+            return PayloadError::NoSpace.into();
+        }
+        let message = "The write was not registered, because the disk of the node that received it \
+                       is full. Retry on another node.";
+        ApiError::new(ErrorCode::NoQuorum, message)
+    }
+
+    pub(crate) async fn handle_space_check(&self, request: CheckSpace) -> Result<(), PayloadError> {
+        let upload = get_upload(self, request.upload_id);
+        let staged_bytes = upload.map_or(0, |upload| upload.file.get_written_bytes());
+        let size_bytes = request.size_bytes.saturating_sub(staged_bytes);
+        let (files, disk) = (self.state.files.clone(), self.state.runtime.disk.clone());
+        let reserve = files.get_upload_reserve(request.may_use_reserve);
+        let check = move || check_space(&*disk, &files.directory, size_bytes, reserve);
+        Ok(self.state.runtime.run_blocking(Priority::Foreground, check).await?)
     }
 
     /// Announces `upload` and serves it until the returned sender is dropped and no member is

@@ -12,6 +12,7 @@ mod disk_trust;
 mod failing_start;
 mod forked_backups;
 mod forked_history;
+mod full_disks;
 mod interrupted_recovery;
 mod interrupted_uploads;
 mod load_balancer;
