@@ -1,5 +1,7 @@
 //! The real index engine on the simulated disk, with power losses and I/O errors.
 
+mod rebuilds;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;

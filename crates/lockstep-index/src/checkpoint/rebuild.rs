@@ -11,9 +11,6 @@ use crate::segment::{DerivedSections, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::{IndexView, Version};
 
-/// A smaller segment is rebuilt faster than a checkpoint is committed.
-const MIN_SAVED_SEGMENT_BYTES: u64 = 1 << 20;
-
 /// Replaces the unreadable sections of `version`, one segment after the other, and returns whether
 /// there were any. Calls `save_progress` after each large segment.
 pub(super) fn rebuild_unreadable_sections(
@@ -44,7 +41,8 @@ pub(super) fn rebuild_unreadable_sections(
                 pin_merge_inputs(&mut index, group);
             }
             version.indexes.insert(uid.clone(), Arc::new(index));
-            if size_bytes >= MIN_SAVED_SEGMENT_BYTES {
+            // A smaller segment is rebuilt faster than a checkpoint is committed.
+            if size_bytes >= files.limits.max_heap_section_bytes as u64 {
                 save_progress(version)?;
             }
         }

@@ -1,12 +1,13 @@
 //! Seeded property test of I4, I14 and I15: outcomes, documents, text, columns and digests equal a
-//! model, whatever the batching, merge timing, thread count, preparations and restarts.
+//! model, whatever the batching, merge timing, thread count, preparations, restarts and rebuilds.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
-use lockstep_types::{Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
+use lockstep_types::{Checkpoint, Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -189,7 +190,40 @@ fn assert_refusal_count(seed: u64, expectations: &[Expectation]) {
     );
 }
 
-fn run_seed(seed: u64, engine_version: u32) {
+/// Gives the sections of `kinds` another format version, and content that no reader can parse.
+fn invalidate_sections(checkpoint: &Checkpoint, kinds: &[&str], version: u8) -> Checkpoint {
+    let (mut rest, mut manifest) = (&checkpoint.manifest[..], Vec::new());
+    while let Some((&byte, tail)) = rest.split_first() {
+        manifest.push(byte);
+        rest = tail;
+        // In MessagePack, 0x92 begins the pair of the version and the section's number.
+        let key = &manifest[..manifest.len() - 1];
+        if byte == 0x92 && kinds.iter().any(|kind| key.ends_with(kind.as_bytes())) {
+            manifest.extend([version, 0]);
+            rest = &rest[2 + usize::from(rest[1].saturating_sub(0xCB))..];
+        }
+    }
+    Checkpoint { manifest, ..checkpoint.clone() }
+}
+
+/// Loads or installs the state of `engine` from a checkpoint of an older or a newer format.
+fn rebuild_sections(engine: &TestEngine, random: &mut StdRng) {
+    let kinds = [&["text"][..], &["scalars"], &["columns"], &["text", "scalars", "columns"]];
+    let (kinds, version) = (kinds.choose(random).unwrap(), *[2, 99].choose(random).unwrap());
+    let checkpoint = invalidate_sections(&engine.commit_checkpoint(), kinds, version);
+    if random.random() {
+        engine.engine.commit_checkpoint(&Arc::new(checkpoint.clone())).unwrap();
+        assert_eq!(engine.engine.load_committed_state().unwrap(), Some(checkpoint.position));
+    } else {
+        assert!(engine.engine.set_transfer_target(&checkpoint).unwrap().is_empty());
+        engine.engine.install_checkpoint(&checkpoint).unwrap();
+    }
+    let has_segments = checkpoint.manifest.windows(7).any(|bytes| bytes == b"scalars");
+    let committed = engine.engine.get_committed_checkpoint().unwrap();
+    assert!(!has_segments || committed.manifest != checkpoint.manifest, "nothing was rebuilt");
+}
+
+fn run_seed(seed: u64, engine_version: u32, rebuilds: bool) {
     println!("seed {seed}");
     let random = &mut StdRng::seed_from_u64(seed);
     let mode = [VersionMode::None, VersionMode::Numbers, VersionMode::Times][seed as usize % 3];
@@ -226,6 +260,7 @@ fn run_seed(seed: u64, engine_version: u32) {
                 };
                 engine.engine.run_pending_merges(interleave_batches).unwrap();
             }
+            12..16 if rebuilds => rebuild_sections(&engine, random),
             12..16 => drop(engine.commit_checkpoint()),
             16..18 => {
                 let committed =
@@ -246,7 +281,7 @@ fn run_seed(seed: u64, engine_version: u32) {
 fn run_seeds(engine_version: u32) {
     let seed_count = std::env::var("LOCKSTEP_TEST_SEED_COUNT")
         .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    (0..seed_count).for_each(|seed| run_seed(seed, engine_version));
+    (0..seed_count).for_each(|seed| run_seed(seed, engine_version, false));
 }
 
 #[test]
@@ -261,5 +296,10 @@ fn batches_of_cluster_version_2_keep_their_rules() {
 
 #[test]
 fn keys_have_the_order_of_the_model_in_seed_1901() {
-    run_seed(1901, ENGINE_VERSION);
+    run_seed(1901, ENGINE_VERSION, false);
+}
+
+#[test]
+fn a_rebuild_of_derived_sections_changes_no_state() {
+    (0..12).for_each(|seed| run_seed(seed, ENGINE_VERSION, true));
 }

@@ -10,6 +10,7 @@ mod ingestion;
 mod integrity;
 mod large_documents;
 mod late_deletions;
+mod logged_deletions;
 mod model;
 mod operations;
 mod page_errors;
