@@ -4,6 +4,7 @@
 //! Code that uses only a [`Runtime`], `tokio::spawn`, `tokio::time` and `tokio::sync` runs
 //! unchanged in the seeded simulator.
 
+mod crash_record;
 mod disk;
 mod endpoint;
 mod network;
@@ -14,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use crash_record::CrashRecord;
 pub use disk::{
     Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode, PAGE_BYTES, WriteWatcher,
     is_transient_error,

@@ -193,6 +193,10 @@ impl FileStore {
         &*self.directory.disk
     }
 
+    pub fn share_disk(&self) -> Arc<dyn Disk> {
+        self.directory.disk.clone()
+    }
+
     pub fn directory(&self) -> &Path {
         &self.directory.path
     }

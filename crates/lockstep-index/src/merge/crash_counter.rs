@@ -1,55 +1,55 @@
 //! Counts the processes that ended during a large merge. Every replica runs the same merges, so one
 //! that exhausts memory would otherwise end them all, again after each restart.
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use lockstep_runtime::CrashRecord;
+use serde::{Deserialize, Serialize};
 
 use crate::storage::FileStore;
 
-/// Holds the crash count, plus one while a large merge runs.
 const FILE_NAME: &str = "merge-attempts";
 
 /// The delay after the second crash. It doubles with each further one.
 const MIN_DELAY: Duration = Duration::from_secs(15);
 const MAX_DELAY: Duration = Duration::from_secs(3600);
 
+#[derive(Default, Serialize, Deserialize)]
+#[serde(transparent)]
 struct Counts {
-    crash_count: u32,
+    /// The crash count, plus one while a large merge runs.
+    attempt_count: u32,
+    #[serde(skip)]
     running_count: usize,
 }
 
+impl Counts {
+    fn get_crash_count(&self) -> u32 {
+        self.attempt_count - u32::from(self.running_count > 0)
+    }
+}
+
 pub(super) struct CrashCounter {
-    files: FileStore,
-    path: PathBuf,
     start: Instant,
-    counts: Mutex<Counts>,
+    record: CrashRecord<Counts>,
 }
 
 impl CrashCounter {
-    pub fn open(files: FileStore) -> Self {
-        let path = files.directory().join(FILE_NAME);
-        let text =
-            files.disk().read_file(&path).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-        let crash_count = text.and_then(|text| text.parse().ok()).unwrap_or(0);
-        if crash_count > 1 {
+    pub fn open(files: &FileStore) -> Self {
+        let record =
+            CrashRecord::<Counts>::new(files.share_disk(), files.directory().join(FILE_NAME));
+        if let crash_count @ 2.. = record.lock_counts().get_crash_count() {
             tracing::warn!(
                 crash_count,
                 "processes ended during merges; delaying and splitting large merges"
             );
         }
-        Self {
-            files,
-            path,
-            start: Instant::now(),
-            counts: Mutex::new(Counts { crash_count, running_count: 0 }),
-        }
+        Self { start: Instant::now(), record }
     }
 
     /// The crashes that count against merges. A single one is probably an unrelated kill.
     pub fn get_backoff_level(&self) -> u32 {
-        self.counts.lock().crash_count.saturating_sub(1).min(16)
+        self.record.lock_counts().get_crash_count().saturating_sub(1).min(16)
     }
 
     pub fn is_delaying(&self) -> bool {
@@ -58,27 +58,19 @@ impl CrashCounter {
     }
 
     pub fn record_start(&self) {
-        self.change_counts(|counts| counts.running_count += 1);
+        self.record.update_counts(|counts| {
+            counts.attempt_count = counts.get_crash_count().saturating_add(1);
+            counts.running_count += 1;
+        });
+        self.record.sync_counts();
     }
 
     pub fn record_end(&self, is_installed: bool) {
-        self.change_counts(|counts| {
+        self.record.update_counts(|counts| {
+            let crash_count = counts.get_crash_count().saturating_sub(is_installed.into());
             counts.running_count -= 1;
-            counts.crash_count -= u32::from(is_installed).min(counts.crash_count);
+            counts.attempt_count = crash_count + u32::from(counts.running_count > 0);
         });
-    }
-
-    fn change_counts(&self, change: impl FnOnce(&mut Counts)) {
-        let mut counts = self.counts.lock();
-        change(&mut counts);
-        let result = match counts.crash_count.saturating_add(u32::from(counts.running_count > 0)) {
-            0 => self.files.disk().remove_file_if_present(&self.path),
-            count => {
-                self.files.disk().write_file_atomically(&self.path, count.to_string().as_bytes())
-            }
-        };
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot record a merge attempt");
-        }
+        self.record.sync_counts();
     }
 }

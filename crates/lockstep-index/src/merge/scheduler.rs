@@ -74,7 +74,7 @@ impl MergeScheduler {
         Self {
             files: files.with_headroom(),
             publisher,
-            crashes: CrashCounter::open(files.clone()),
+            crashes: CrashCounter::open(files),
             pins: SegmentPins::default(),
             drain_lock: Mutex::default(),
             oversized_merge_lock: Arc::default(),

@@ -271,16 +271,20 @@ fn repeated_crashes_during_merges_split_the_next_one() {
     (0..4).for_each(|part| drop(engine.apply_task(create_documents(part * 100..part * 100 + 100))));
     engine.commit_checkpoint();
     let path = engine.directory.path().join("merge-attempts");
-    for expected_count in ["1", "2"] {
+    let read_attempt_count = || {
+        let disk = std::sync::Arc::new(lockstep_runtime::system::SystemDisk);
+        *lockstep_runtime::CrashRecord::<u32>::new(disk, path.clone()).lock_counts()
+    };
+    for expected_count in [1, 2] {
         // The file as a process leaves it that ends between the build and the installation.
-        let mut content = String::new();
+        let mut content = Vec::new();
         let end_process = || {
-            content = fs::read_to_string(&path).unwrap();
+            content = fs::read(&path).unwrap();
             std::panic::resume_unwind(Box::new("crash"));
         };
         engine.engine.run_pending_merges(end_process).unwrap_err();
-        assert_eq!(content, expected_count);
         fs::write(&path, content).unwrap();
+        assert_eq!(read_attempt_count(), expected_count);
         engine = engine.reopen();
         engine.engine.load_committed_state().unwrap();
     }
@@ -289,7 +293,7 @@ fn repeated_crashes_during_merges_split_the_next_one() {
         Vec::from_iter(engine.get_index().segments().iter().map(|segment| segment.live_count())),
         [200, 200]
     );
-    assert_eq!(fs::read_to_string(&path).unwrap(), "1");
+    assert_eq!(read_attempt_count(), 1);
 }
 
 #[test]

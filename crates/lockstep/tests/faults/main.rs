@@ -33,6 +33,7 @@ mod self_repair;
 mod undo;
 mod undo_failed_tasks;
 mod undo_outcomes;
+mod unreadable_payloads;
 
 use lockstep_verify::ClusterOptions;
 

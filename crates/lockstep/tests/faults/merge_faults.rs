@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lockstep_index::{Engine, EngineOptions};
+use lockstep_runtime::CrashRecord;
+use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{Checkpoint, Digest, IndexEngine};
 use lockstep_verify::{Cluster, DEFAULT_TIMEOUT, Method, Response, wait_until};
 use serde_json::{Value, json};
@@ -47,8 +49,11 @@ async fn search_part_locally(cluster: &Cluster, id: u64) -> Result<Value> {
 async fn replica_that_is_killed_during_a_merge_repeats_it() -> Result<()> {
     let mut cluster = start_cluster_with_parts().await?;
     let attempts_path = cluster.get_data_directory(FAULTY_NODE).join("indexes/merge-attempts");
-    let has_unfinished_merge =
-        || fs::read_to_string(&attempts_path).is_ok_and(|count| count == "1");
+    let read_attempt_count = || {
+        *CrashRecord::<u32>::new(std::sync::Arc::new(SystemDisk), attempts_path.clone())
+            .lock_counts()
+    };
+    let has_unfinished_merge = || read_attempt_count() == 1;
     let (client, parts) = (cluster.get_client(0), generate_parts(UPLOAD_LENGTH..2 * UPLOAD_LENGTH));
     let kill_during_merge = async {
         while !has_unfinished_merge() {
@@ -64,7 +69,7 @@ async fn replica_that_is_killed_during_a_merge_repeats_it() -> Result<()> {
 
     cluster.start_node(FAULTY_NODE)?;
     wait_until("the merge is repeated", async || {
-        ensure!(!attempts_path.exists(), "the merge has not finished");
+        ensure!(read_attempt_count() == 0, "the merge has not finished");
         Ok(())
     })
     .await?;

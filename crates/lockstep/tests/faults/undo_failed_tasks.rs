@@ -1,6 +1,8 @@
 //! `restore-index` leaves out a task that a replica had applied before `cluster fail-task`.
 
 use anyhow::{Context, Result, ensure};
+use lockstep_runtime::CrashRecord;
+use lockstep_runtime::system::SystemDisk;
 use lockstep_verify::{Cluster, Method, Response, wait_until};
 use serde_json::json;
 
@@ -10,11 +12,11 @@ use crate::undo_outcomes::{pin_tasks, read_ids, take_backup, undo_tasks};
 
 /// Restarts `node` with a record of 20 crashes in `batch_uid`, whose retry then waits for 10 minutes.
 pub async fn delay_batch(cluster: &mut Cluster, node: usize, batch_uid: u64) -> Result<()> {
-    let mut body = [0; 32];
-    body[..5].copy_from_slice(&[1, 1, u8::try_from(batch_uid)?, 0, 20]);
     cluster.kill_node(node);
     let path = cluster.get_data_directory(node).join("tasks/attempts");
-    std::fs::write(path, [*blake3::hash(&body).as_bytes(), body].concat())?;
+    let batch = json!({"uid": batch_uid, "revision": 0});
+    let record = CrashRecord::new(std::sync::Arc::new(SystemDisk), path);
+    record.update_counts(|attempts| *attempts = json!([batch, 20]));
     cluster.start_node(node)?;
     cluster.wait_until_fresh(&cluster.list_nodes()).await
 }

@@ -1,16 +1,12 @@
 //! Counts the preparations that did not return, across restarts. A payload that exhausts memory
 //! does so on every replica, and its client retries it.
-//!
-//! The file is overwritten without fsync: it survives a crash of the process, which is what it
-//! counts. A lost or damaged file only grants more attempts, so I/O errors are ignored.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use lockstep_runtime::{OpenMode, Runtime};
-use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use lockstep_runtime::{CrashRecord, Runtime};
+use lockstep_types::encoding::encode_tagged;
 use lockstep_types::{Digest, EngineError, IndexOperation, TimestampMicros};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// One crash may be an unrelated kill.
@@ -34,14 +30,13 @@ struct Record {
 
 pub(super) struct CrashCounter {
     runtime: Runtime,
-    path: PathBuf,
-    /// By payload hash. Loaded on first use.
-    records: Mutex<Option<BTreeMap<Digest, Record>>>,
+    /// By payload hash.
+    records: CrashRecord<BTreeMap<Digest, Record>>,
 }
 
 impl CrashCounter {
     pub fn new(runtime: Runtime, path: PathBuf) -> Self {
-        Self { runtime, path, records: Mutex::default() }
+        Self { records: CrashRecord::new(runtime.disk.clone(), path), runtime }
     }
 
     /// Runs `work` on the payload with `hash`, and counts a failure if it panics or the process dies
@@ -93,7 +88,7 @@ impl CrashCounter {
     /// Records that the payload with `hash` was prepared for `operation`, so the earlier failures of
     /// that operation had another cause. The count stays while another operation has failed on it.
     pub fn clear_failures(&self, hash: Digest, operation: &IndexOperation) {
-        if self.records.lock().as_ref().is_some_and(|records| records.contains_key(&hash)) {
+        if self.records.lock_counts().contains_key(&hash) {
             let operation_hash = hash_operation(operation);
             self.update_record(hash, |record| {
                 record.operation_hashes.retain(|hash| *hash != operation_hash);
@@ -105,31 +100,18 @@ impl CrashCounter {
     }
 
     fn update_record<T>(&self, hash: Digest, update: impl FnOnce(&mut Record) -> T) -> T {
-        let mut records = self.records.lock();
-        let records = records.get_or_insert_with(|| self.load_records().unwrap_or_default());
-        let result = update(records.entry(hash).or_default());
-        records.retain(|_, record| record.failure_count > 0);
-        let idle_records = records.iter().filter(|(_, record)| record.running_count == 0);
-        if records.len() > MAX_RECORD_COUNT
-            && let Some((&oldest, _)) =
-                idle_records.min_by_key(|(_, record)| record.last_attempt_at)
-        {
-            records.remove(&oldest);
-        }
-        // A shorter content leaves old bytes behind it, which decoding does not reach.
-        let body = encode_tagged(records);
-        let content = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-        let file = self.runtime.disk.open_file(&self.path, OpenMode::OpenOrCreate);
-        if let Err(error) = file.and_then(|file| file.write_all_at(0, &content)) {
-            tracing::debug!(%error, "cannot store the count of preparation attempts");
-        }
-        result
-    }
-
-    fn load_records(&self) -> Option<BTreeMap<Digest, Record>> {
-        let content = self.runtime.disk.read_file(&self.path).ok()?;
-        let (hash, body) = content.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-        decode_tagged(body).ok().filter(|records| blake3::hash(&encode_tagged(records)) == *hash)
+        self.records.update_counts(|records| {
+            let result = update(records.entry(hash).or_default());
+            records.retain(|_, record| record.failure_count > 0);
+            let idle_records = records.iter().filter(|(_, record)| record.running_count == 0);
+            if records.len() > MAX_RECORD_COUNT
+                && let Some((&oldest, _)) =
+                    idle_records.min_by_key(|(_, record)| record.last_attempt_at)
+            {
+                records.remove(&oldest);
+            }
+            result
+        })
     }
 }
 

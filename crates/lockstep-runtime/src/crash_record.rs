@@ -1,0 +1,96 @@
+//! Counts of work that did not return, for work that may end the process.
+//!
+//! The caller raises a count before the work and lowers it afterward. The file is overwritten without
+//! fsync: it survives a crash of the process, which is what it counts. A lost or damaged file only
+//! grants more attempts, so I/O errors are ignored.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Disk, DiskFile, OpenMode};
+
+/// `Counts` and their file, which has the hash of their encoding and then that encoding. Every method
+/// may block, except for [`Self::lock_counts`] after its first call.
+pub struct CrashRecord<Counts> {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    /// Loaded on first use.
+    counts: Mutex<Option<Counts>>,
+    /// Opened by the first update. Its lock orders the writes.
+    file: Mutex<Option<Arc<dyn DiskFile>>>,
+}
+
+impl<Counts: Default + Serialize + DeserializeOwned> CrashRecord<Counts> {
+    pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
+        Self { disk, path, counts: Mutex::default(), file: Mutex::default() }
+    }
+
+    /// A change through the guard is stored only by the next [`Self::update_counts`].
+    pub fn lock_counts(&self) -> MappedMutexGuard<'_, Counts> {
+        let load_counts = || decode_counts(&self.disk.read_file(&self.path).ok()?);
+        MutexGuard::map(self.counts.lock(), |counts| {
+            counts.get_or_insert_with(|| load_counts().unwrap_or_default())
+        })
+    }
+
+    pub fn update_counts<T>(&self, update: impl FnOnce(&mut Counts) -> T) -> T {
+        let mut file = self.file.lock();
+        let mut counts = self.lock_counts();
+        let (result, content) = (update(&mut counts), encode_counts(&*counts));
+        drop(counts);
+        let opened =
+            file.take().map_or_else(|| self.disk.open_file(&self.path, OpenMode::OpenOrCreate), Ok);
+        match opened.and_then(|opened| opened.write_all_at(0, &content).map(|()| opened)) {
+            Ok(opened) => *file = Some(opened),
+            Err(error) => tracing::debug!(%error, path = ?self.path, "cannot store a crash count"),
+        }
+        result
+    }
+
+    /// Makes the last update survive a power loss.
+    pub fn sync_counts(&self) {
+        if let Some(Err(error)) = self.file.lock().as_ref().map(|file| file.sync_data()) {
+            tracing::debug!(%error, path = ?self.path, "cannot sync a crash count");
+        }
+    }
+}
+
+fn encode_counts(counts: &impl Serialize) -> Vec<u8> {
+    let body = encode_tagged(counts);
+    [blake3::hash(&body).as_bytes(), &body[..]].concat()
+}
+
+/// A shorter content leaves old bytes behind it, which decoding does not reach.
+fn decode_counts<Counts: Serialize + DeserializeOwned>(content: &[u8]) -> Option<Counts> {
+    let counts = decode_tagged(content.get(blake3::OUT_LEN..)?).ok()?;
+    content.starts_with(&encode_counts(&counts)).then_some(counts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::system::SystemDisk;
+
+    #[test]
+    fn the_last_counts_are_loaded_and_damaged_ones_are_absent() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("attempts");
+        let open_record = || CrashRecord::<Vec<u64>>::new(Arc::new(SystemDisk), path.clone());
+        let record = open_record();
+        record.update_counts(|counts| counts.extend([u64::MAX; 3]));
+        record.update_counts(|counts| counts.truncate(1));
+        assert_eq!(*open_record().lock_counts(), [u64::MAX]);
+        let content = encode_counts(&[u64::MAX]);
+        for index in 0..content.len() {
+            let mut damaged = content.clone();
+            damaged[index] ^= 1;
+            assert_eq!(decode_counts::<Vec<u64>>(&damaged), None);
+            assert_eq!(decode_counts::<Vec<u64>>(&content[..index]), None);
+        }
+    }
+}
