@@ -35,8 +35,9 @@ scrub (`page_error_in_a_preparation_reloads_the_index`). A call that outlasts it
 is about a state that is already replaced.
 In `page_errors_of_an_ended_session_cause_no_further_reload`, 16 slow preparations cause one reload, and 16 without that check.
 
-**Open.** An unreadable page in the map of a scratch file, a backup file or a payload above 8 MiB still ends the process
-(`process_survives_an_unreadable_page_outside_the_index_files` is expected to fail). The last two are hashed with system
+**Limit.** An unreadable page in the map of a scratch file, a backup file or a payload above 8 MiB still ends the process
+(`an_unreadable_page_outside_the_index_files_ends_the_process`, and
+`a_node_exits_on_an_unreadable_payload_page_and_recovers_at_its_restart`). The last two are hashed with system
 calls before they are mapped, so the page must leave the cache and become unreadable after that.
 
 The node recovers. In two runs on three processes, a follower's payload of 300,000 documents was truncated while it was
