@@ -29,3 +29,5 @@ would lose a part without a message, while the refusal names its line.
 **Regression.** An independent model tester of this fix found that `1200,14.50` counted as a decimal comma, which
 joined two rows. A comma before a number with a decimal point no longer counts. Test:
 `a_delimiter_between_digits_does_not_hide_joined_rows`.
+
+**Closed** in release 0.4.0: see [csv-readings.md](csv-readings.md).

@@ -11,3 +11,5 @@
 **Test.** `a_document_above_a_limit_does_not_abort_the_import`, expected to fail.
 
 **Cost.** None.
+
+**Closed** in release 0.4.0: see [import-values.md](import-values.md).

@@ -58,3 +58,5 @@ inch mark, so its last is unmatched. 0.2.0 loads that file.
 readings of each case. `A,"Pad, size 10"⏎B,Kit M8"Pro"` is two rows, or one whose cell ends in `Kit M8"Pro`. Catalogs have
 that form in `Hose 1/2"BSP`, so loading the file can store a line of a cell as a part. Likewise, `K1,"Disc, 15",front`,
 20 valid rows and `Golf,Polo",Ate` are 22 rows or one.
+
+**Closed** in release 0.4.0: see [csv-readings.md](csv-readings.md).

@@ -15,3 +15,5 @@ would stop a feed that works. Verbatim text is visible, stable, and loses nothin
 
 **Tests.** `a_feed_with_text_formulas_updates_its_documents_of_version_2`.
 `a_text_formula_gives_the_text_that_a_spreadsheet_shows` is expected to fail.
+
+**Closed** in release 0.4.0: see [csv-readings.md](csv-readings.md).
