@@ -151,6 +151,12 @@ impl TotalsDelta {
         self.predicted_field_index = index + 1;
     }
 
+    /// Lists the top-level fields whose count rises.
+    pub fn list_added_fields(&self) -> Vec<String> {
+        let fields = self.field_counts.iter().filter(|(_, change)| **change > 0);
+        fields.map(|(key, _)| unescape_string(key).into_owned()).collect()
+    }
+
     /// The number of fields whose count changes in the direction of `sign`.
     pub fn count_changed_fields(&self, sign: i64) -> usize {
         self.field_counts.values().filter(|change| change.signum() == sign).count()

@@ -1,10 +1,7 @@
 //! The rules of each cluster version. Logs and archives replay a task under the rules of its batch,
 //! so every change to the result of a task needs a flag here.
 
-use lockstep_types::ENGINE_VERSION;
-
-/// The oldest cluster version under which this release registers a task.
-const OLDEST_LIVE_VERSION: u32 = 3;
+use lockstep_types::versions::{ENGINE_VERSION, MIN_CLUSTER_VERSION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct TaskRules {
@@ -14,7 +11,7 @@ pub(crate) struct TaskRules {
 impl TaskRules {
     /// Returns the likely rules of the task after a batch of `last_version`, if there was one.
     pub fn predict_next(last_version: Option<u32>) -> Self {
-        Self { engine_version: last_version.unwrap_or(ENGINE_VERSION).max(OLDEST_LIVE_VERSION) }
+        Self { engine_version: last_version.unwrap_or(ENGINE_VERSION).max(MIN_CLUSTER_VERSION) }
     }
 
     /// The batch has the digest of version 1, and `migration::apply_task` applies its tasks.
@@ -25,6 +22,18 @@ impl TaskRules {
     /// An update follows `Shadowing::Version2`, and stores a new document as it is.
     pub fn has_version_2_dotted_keys(self) -> bool {
         self.engine_version <= 2
+    }
+
+    /// A dotted key below a newer parent of cluster version 2 is stored or skipped by the likelier of
+    /// two histories. Later versions fail its task.
+    pub fn guesses_version_2_history(self) -> bool {
+        self.engine_version <= 3
+    }
+
+    /// The keys of an update are compared in case with the attributes of the whole index, and not
+    /// only with those of its document.
+    pub fn checks_case_in_index(self) -> bool {
+        self.engine_version >= 4
     }
 
     /// A prefix or substring may end before an accent, `"12E3"` equals a number, and the last day of

@@ -5,7 +5,6 @@
 //! feed has both.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
 
 use lockstep_types::{
     ApiError, DocumentFormat, ErrorCode, FullFeed, IndexOperation, TimestampMicros,
@@ -13,10 +12,10 @@ use lockstep_types::{
 };
 use serde_json::Value;
 
-use super::editor::{Shadowing, create_case_error};
 use super::error::TaskError;
 use super::filter_floors::list_filter_paths;
 use super::indexes::create_primary_key_conflict;
+use super::key_case::{check_header_case, check_update_case};
 use super::keyed_payload::{IdList, KeyedPayload};
 use super::late_selection::correct_floors;
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
@@ -28,7 +27,7 @@ use crate::versioning::{
     ParsedVersion, SelectionKind, TaskTime, VersionKind, WriteVersion, create_time_token,
     hash_feed, parse_version,
 };
-use crate::{IndexView, infer_primary_key, iterate_fields, requires_distinct_ids};
+use crate::{IndexView, infer_primary_key, requires_distinct_ids};
 
 /// A task fails if it has a version that is this far ahead of its `enqueuedAt`.
 const MAX_VERSION_LEAD_MICROS: u64 = 86_400_000_000;
@@ -129,19 +128,6 @@ impl DocumentChange {
             _ => panic!("{operation:?} changes no documents"),
         }
         Ok(change)
-    }
-
-    /// Whether an update that creates a document applies its dotted keys to its own objects.
-    pub(super) fn merges_new_documents(&self) -> bool {
-        !self.rules.has_version_2_dotted_keys()
-    }
-
-    pub(super) fn get_shadowing(&self) -> Shadowing {
-        if self.rules.has_version_2_dotted_keys() {
-            Shadowing::Version2
-        } else {
-            Shadowing::ObjectsAndArrays
-        }
     }
 
     /// Whether `parse` gives the same result for `index`.
@@ -312,6 +298,11 @@ impl DocumentChange {
         selected_count: u64,
         enqueued_at: TimestampMicros,
     ) -> Result<DocumentCounts, TaskError> {
+        if let Some(Upload { method: WriteMethod::Update, payload, .. }) = self.get_upload()
+            && self.rules.checks_case_in_index()
+        {
+            check_update_case(index, &payload.documents, &summary.totals.list_added_fields())?;
+        }
         let stores_task_time = self.stores_task_time(index);
         let IndexView { metadata, floors, .. } = index;
         metadata.totals.apply_delta(&summary.totals, metadata.next_sequence);
@@ -408,28 +399,6 @@ impl Upload {
 /// Whether some document of `index` has a top-level key with a dot.
 pub(super) fn has_dotted_fields(index: &IndexView) -> bool {
     index.field_distribution().keys().any(|name| name.contains('.'))
-}
-
-/// Fails if a column of a CSV `row` is new, and the index or its filters know it in another case.
-fn check_header_case(index: &IndexView, row: &str) -> Result<(), ApiError> {
-    let (settings, distribution) = (index.settings(), index.field_distribution());
-    let columns =
-        std::collections::HashSet::<_>::from_iter(iterate_fields(row).map(|field| field.name()));
-    let new_columns = iterate_fields(row)
-        .map(|field| field.name())
-        .filter(|name| !distribution.contains_key(&**name));
-    let new_columns =
-        HashMap::<_, _>::from_iter(new_columns.map(|name| (name.to_lowercase(), name)));
-    if new_columns.is_empty() {
-        return Ok(());
-    }
-    let known_names = distribution.keys().chain(settings.iterate_configured_attributes());
-    for name in known_names.filter(|name| !columns.contains(name.as_str())) {
-        if let Some(column) = new_columns.get(&name.to_lowercase()) {
-            return Err(create_case_error(column, name));
-        }
-    }
-    Ok(())
 }
 
 fn check_deleted_fraction(

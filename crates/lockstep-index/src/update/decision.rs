@@ -11,6 +11,7 @@ use super::filter_floors::{FilterFloors, PendingState};
 use super::past_state::PastState;
 use super::version_order::{VersionedDocument, create_order_error};
 use crate::limits::MAX_DOCUMENT_BYTES;
+use crate::migration::TaskRules;
 use crate::schema::Schema;
 use crate::versioning::{FloorCondition, History, Stamp, VersionRules, WriteVersion};
 use crate::{
@@ -90,8 +91,7 @@ pub(super) struct WriteRules<'a> {
     pub primary_key: &'a str,
     /// `false` promises that no stored document has a top-level key with a dot.
     pub has_dotted_keys: bool,
-    pub merges_new_documents: bool,
-    pub shadowing: Shadowing,
+    pub task_rules: TaskRules,
     pub versions: Option<VersionRules<'a>>,
     pub filter_floors: &'a FilterFloors,
 }
@@ -210,6 +210,18 @@ impl WriteRules<'_> {
         self.schema.changes_text(self.primary_key, &field.name(), old_value, field.value)
     }
 
+    /// Whether an update that creates a document applies its dotted keys to its own objects.
+    fn merges_new_documents(&self) -> bool {
+        !self.task_rules.has_version_2_dotted_keys()
+    }
+
+    pub fn get_shadowing(&self) -> Shadowing {
+        match self.task_rules.has_version_2_dotted_keys() {
+            true => Shadowing::Version2,
+            false => Shadowing::ObjectsAndArrays,
+        }
+    }
+
     fn keeps_history(&self) -> bool {
         self.versions.is_some_and(|rules| rules.state.keeps_history())
     }
@@ -229,7 +241,7 @@ impl WriteRules<'_> {
         let [write] = writes else { return None };
         let version = self.select_version(write, newest);
         let is_merged = matches!(write.action, Action::Update(row)
-            if is_stored || self.merges_new_documents && has_overlapping_keys(row));
+            if is_stored || self.merges_new_documents() && has_overlapping_keys(row));
         let dropped_version = self.versions.map(|rules| rules.state.get_dropped_version());
         let precedes_filter = write.version.is_some()
             && !matches!(write.action, Action::Delete)
@@ -320,7 +332,7 @@ impl WriteRules<'_> {
                     (false, true)
                 }
                 (Action::Update(update), editor @ None)
-                    if self.merges_new_documents && has_overlapping_keys(update) =>
+                    if self.merges_new_documents() && has_overlapping_keys(update) =>
                 {
                     let editor =
                         editor.insert(DocumentEditor::new(update, std::iter::repeat(version)));
@@ -378,7 +390,7 @@ impl WriteRules<'_> {
         let mut is_outdated = false;
         let get_shadowing = |key: &str| {
             self.keeps_history()
-                .then(|| if is_version_2(key) { Shadowing::Version2 } else { self.shadowing })
+                .then(|| if is_version_2(key) { Shadowing::Version2 } else { self.get_shadowing() })
         };
         editor.replace_fields(document, version, get_shadowing, |key| {
             is_outdated |= self.is_content(key)
@@ -399,7 +411,7 @@ impl WriteRules<'_> {
         // A dotted key changes the object that the same update may set.
         let mut fields = SmallVec::<[RawField; 8]>::from_iter(iterate_fields(update));
         let parents = fields.iter().flat_map(|field| iterate_parent_paths(field.key));
-        let is_version_2 = self.shadowing == Shadowing::Version2;
+        let is_version_2 = self.get_shadowing() == Shadowing::Version2;
         let parents = foldhash::HashSet::from_iter(parents.filter(|_| !is_version_2));
         fields.sort_by_key(|RawField { key, value }| {
             let is_parent = value.starts_with('{') && key.contains('.') && parents.contains(key);
@@ -424,8 +436,11 @@ impl WriteRules<'_> {
                     }
                 }
                 // A dotted key cannot enter an array, so it stays beside that of its own update.
-                let shadowing =
-                    if parents.contains(field.key) { Shadowing::Objects } else { self.shadowing };
+                let shadowing = if parents.contains(field.key) {
+                    Shadowing::Objects
+                } else {
+                    self.get_shadowing()
+                };
                 if editor.set_field(field, version, shadowing, &mut on_change)? {
                     is_applied = true;
                 } else {

@@ -12,6 +12,7 @@ mod editor;
 mod error;
 mod filter_floors;
 mod indexes;
+mod key_case;
 mod keyed_payload;
 mod late_selection;
 mod past_state;

@@ -79,8 +79,7 @@ impl<'a> Resolver<'a> {
             schema: &index.schema,
             primary_key: index.primary_key().unwrap_or_default(),
             has_dotted_keys: has_dotted_fields(index),
-            merges_new_documents: change.merges_new_documents(),
-            shadowing: change.get_shadowing(),
+            task_rules: change.rules,
             versions: attribute.map(|attribute| VersionRules {
                 attribute,
                 settings: index.settings(),

@@ -146,6 +146,7 @@ impl<'a> VersionedDocument<'a> {
             && self.editor.has_dotted_keys
             && !groups.is_empty();
         let old_keys = may_move_keys.then(|| self.editor.iterate_keys().collect_vec());
+        self.check_version_2_parents(write.action.get_row(), version)?;
         self.record_arrival(write, version);
         let mut ambiguous_keys = self.list_ambiguous_keys(write.action.get_row(), version);
         let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;

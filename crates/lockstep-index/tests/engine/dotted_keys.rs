@@ -1,7 +1,9 @@
 //! Updates of dotted keys and of their parents.
 
+mod key_case;
 mod price_lists;
 mod seeded;
+mod unknown_history;
 
 use itertools::Itertools;
 use lockstep_types::WriteMethod::Update;
@@ -268,11 +270,19 @@ fn create_upgraded_engine(
     old_writes: &[(usize, &str)],
     new_writes: &[(usize, &str)],
 ) -> TestEngine {
+    create_engine_of_version(ENGINE_VERSION, old_writes, new_writes)
+}
+
+fn create_engine_of_version(
+    new_version: u32,
+    old_writes: &[(usize, &str)],
+    new_writes: &[(usize, &str)],
+) -> TestEngine {
     let mut engine = TestEngine::new();
     engine.engine_version = 2;
     let settings = json!({ "versionAttribute": "v", "filterableAttributes": ["q.supplier"] });
     engine.apply_task(Task::update_settings(settings));
-    for (engine_version, writes) in [(2, old_writes), (ENGINE_VERSION, new_writes)] {
+    for (engine_version, writes) in [(2, old_writes), (new_version, new_writes)] {
         engine.engine_version = engine_version;
         for &(version, write) in writes {
             assert_eq!(engine.apply_task(create_task(1, write).with_version(version)).error, None);
@@ -283,7 +293,7 @@ fn create_upgraded_engine(
 }
 
 #[test]
-fn a_late_replacement_keeps_its_dotted_key_beside_a_parent_of_version_2() {
+fn a_late_replacement_keeps_its_dotted_key_beside_a_parent_of_version_2_in_version_3() {
     let replacement = (1, OBJECT_WITH_DOTTED_KEY);
     let dotted = r#""p.net":5"#;
     for (old_write, new_write, expected) in [
@@ -295,7 +305,7 @@ fn a_late_replacement_keeps_its_dotted_key_beside_a_parent_of_version_2() {
         (r#""p":[{"sale":5}]"#, replacement, r#""p":[{"sale":5}],"p.sale":2"#),
     ] {
         let new_writes = [new_write, (3, OBJECT_WITH_DOTTED_KEY)];
-        let engine = create_upgraded_engine(&[replacement, (5, old_write)], &new_writes);
+        let engine = create_engine_of_version(3, &[replacement, (5, old_write)], &new_writes);
         assert_eq!(read_last_document(&engine), Some(create_row(1, expected)), "{new_write:?}");
     }
 }
@@ -414,19 +424,6 @@ fn a_late_filter_fails_on_a_member_that_a_large_past_object_lacks() {
     assert_late_feed_succeeds(&engine);
 }
 
-/// A known issue. Cluster version 2 stores the same floor for a filter as for a deletion by id.
-#[test]
-#[should_panic(expected = "the late replacement is skipped")]
-fn a_late_replacement_applies_below_a_filter_of_version_2_that_it_does_not_match() {
-    let [by_filter, by_id] = ["FILTERq.supplier = north", "DELETE"].map(|deletion| {
-        create_upgraded_engine(&[(1, r#"POST"q":{"supplier":"north"}"#), (5, deletion)], &[])
-    });
-    assert_eq!(export_versions(&by_filter), export_versions(&by_id));
-    let task = create_task(1, r#"POST"q":{"supplier":"south"}"#).with_version(3);
-    assert_eq!(by_filter.apply_task(task).error, None);
-    assert!(read_last_document(&by_filter).is_some(), "the late replacement is skipped");
-}
-
 #[test]
 fn a_dotted_key_hides_no_late_object_from_a_filter_that_has_deleted_the_document() {
     let stored = (1, r#"POST"q":{"supplier":"north"}"#);
@@ -440,24 +437,6 @@ fn a_dotted_key_hides_no_late_object_from_a_filter_that_has_deleted_the_document
         let is_refused = engine.apply_task(task).error.is_some();
         assert!(is_refused || json!(read_last_document(&engine))["z"] == 1, "{updates:?}");
     }
-}
-
-/// A known issue. Cluster version 2 did not record that `p` was an object.
-#[test]
-#[should_panic(expected = "the dotted key is restored")]
-fn a_repeated_dotted_key_stays_removed_with_its_object_of_version_2() {
-    let key = (2, r#""p.net":2"#);
-    let engine = create_upgraded_engine(&[(1, r#""p":{}"#), key, (3, r#""p":null"#)], &[]);
-    // In this history `key` is late, and must apply.
-    let flat_table = create_upgraded_engine(&[(1, r#""p":1"#), (3, r#""p":null"#)], &[]);
-    assert_eq!(read_last_document(&engine), read_last_document(&flat_table));
-    assert_eq!(export_versions(&engine), export_versions(&flat_table));
-    assert_eq!(engine.apply_task(create_task(1, key.1).with_version(key.0)).error, None);
-    assert_eq!(
-        read_last_document(&engine),
-        Some(create_row(1, r#""p":null"#)),
-        "the dotted key is restored"
-    );
 }
 
 #[test]
@@ -485,18 +464,18 @@ fn a_late_key_is_removed_below_a_path_that_a_replacement_stored_twice() {
     );
 }
 
-/// Asserts that both cluster versions add `p.eu` to a replacement with `members` at its own version.
+/// Asserts that cluster versions 2 and 3 add `p.eu` to a replacement with `members` at its own version.
 fn assert_replacement_adds_column(members: &str, newer_parent: &str) {
     let [original, extended] = ["", r#","p.eu":42"#].map(|it| format!("POST{members}{it}"));
     let writes = [(1, &*original), (2, newer_parent), (1, &*extended)];
     let expected = Some(create_row(1, &format!(r#"{members},{newer_parent},"p.eu":42"#)));
     assert_eq!(read_last_document(&create_upgraded_engine(&writes, &[])), expected);
-    let engine = create_upgraded_engine(&writes[..2], &writes[2..]);
+    let engine = create_engine_of_version(3, &writes[..2], &writes[2..]);
     assert_eq!(read_last_document(&engine), expected, "the new column is lost");
 }
 
 #[test]
-fn a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_2() {
+fn a_replacement_adds_a_dotted_key_below_a_scalar_of_version_2_in_version_3() {
     assert_replacement_adds_column(r#""z":1"#, r#""p":"L""#);
     for members in [r#""p":"M""#, r#""p":null"#, r#""p":["M"]"#] {
         for newer_parent in [r#""p":"L""#, r#""p":null"#, r#""p":["L"]"#] {
@@ -505,15 +484,8 @@ fn a_replacement_at_its_own_version_adds_a_dotted_key_below_a_scalar_of_version_
     }
 }
 
-/// A known issue. The same state results if `p.eu` was stored, and an object has removed it.
 #[test]
-#[should_panic(expected = "the new column is lost")]
-fn a_replacement_without_the_parent_adds_a_dotted_key_below_null_of_version_2() {
-    assert_replacement_adds_column(r#""z":1"#, r#""p":null"#);
-}
-
-#[test]
-fn a_late_column_of_a_flat_table_applies_below_a_parent_of_version_2() {
+fn a_late_column_of_a_flat_table_applies_below_a_parent_of_version_2_in_version_3() {
     for parent in [r#""q":null"#, r#""q":"L""#] {
         let writes = [
             (1, r#""q":"M""#),
@@ -522,7 +494,7 @@ fn a_late_column_of_a_flat_table_applies_below_a_parent_of_version_2() {
             (2, r#""q.supplier":"east""#),
         ];
         for old_count in 2..=writes.len() {
-            let engine = create_upgraded_engine(&writes[..old_count], &writes[old_count..]);
+            let engine = create_engine_of_version(3, &writes[..old_count], &writes[old_count..]);
             let expected = create_row(1, &format!(r#"{parent},"q.supplier":"east""#));
             assert_eq!(read_last_document(&engine), Some(expected));
         }

@@ -68,6 +68,11 @@ impl<'a> DocumentEditor<'a> {
         self.find_field(key).is_ok()
     }
 
+    /// Whether the field that an update of `field.key` replaces already has `field.value`.
+    pub fn has_field(&mut self, field: RawField) -> bool {
+        self.find_field(field.key).is_ok_and(|stored| stored.read_value() == field.value)
+    }
+
     /// Returns the top-level field that an update of `key` replaces or leads into, with its key.
     pub fn find_top_level_field(&self, key: &str) -> Option<(&'a str, &Field<'a>)> {
         let (index, _) = locate_field(&self.fields, key).ok()??;

@@ -33,6 +33,43 @@ impl VersionedDocument<'_> {
         values
     }
 
+    /// Fails if the result of a dotted key of `row` depends on what cluster version 2 did not record:
+    /// whether a newer write set its parent as a whole, and whether that parent was once an object.
+    pub(super) fn check_version_2_parents(
+        &mut self,
+        row: &str,
+        version: WriteVersion,
+    ) -> Result<(), ApiError> {
+        if self.rules.task_rules.guesses_version_2_history()
+            || !self.history.overlaps_version_2(version)
+            || self.removal_version.is_some()
+        {
+            return Ok(());
+        }
+        let end = self.history.version_2_end;
+        for field in iterate_fields(row) {
+            let get_stored = |key| Some((self.editor.get_version(key)?, key));
+            let parents = Vec::from_iter(iterate_parent_paths(field.key).filter_map(get_stored));
+            let newer_parent = parents.iter().find(|(current, _)| *current > version);
+            let Some((_, parent)) = newer_parent.filter(|_| get_stored(field.key).is_none()) else {
+                continue;
+            };
+            // Beside a second parent, such as `p.a` and `p`, it is unknown which one the key enters.
+            let is_known = parents.len() == 1
+                && (end == Some(version)
+                    || self.editor.has_field(field)
+                    || self.find_overwriting_version(field.key) > end);
+            if !is_known {
+                return Err(self.create_error(format_args!(
+                    "sets `{}` below a newer `{parent}`, and releases before 0.3.0 did not record \
+                     whether a newer write has replaced that key",
+                    field.key
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// If `action` repeats the replacement that has set the floor, lists its dotted keys that a
     /// newer parent has removed. Cluster version 2 kept no record of that parent's members.
     /// It omits the columns of a flat table, which an export may add without a new version.
@@ -42,7 +79,10 @@ impl VersionedDocument<'_> {
         version: WriteVersion,
     ) -> Vec<&'r str> {
         let Action::Replace(row) = action else { return Vec::new() };
-        if version != self.floor || !self.history.overlaps_version_2(version) {
+        if version != self.floor
+            || !self.history.overlaps_version_2(version)
+            || !self.rules.task_rules.guesses_version_2_history()
+        {
             return Vec::new();
         }
         let flat_keys = LazyCell::new(|| {

@@ -156,6 +156,16 @@ impl<'a> VersionedDocument<'a> {
         Some(self.find_logged_version(key, |other, _| other == key).unwrap_or(current))
     }
 
+    /// Returns the version of the newest known write that has set the dotted `key` inside an object,
+    /// or has set one of its parents to an object.
+    pub(super) fn find_overwriting_version(&self, key: &str) -> Option<WriteVersion> {
+        let objects = iterate_parent_paths(key).filter(|parent| self.editor.has_object(parent));
+        let logged = self.find_logged_version(key, |other, is_object| {
+            other == key || is_object && is_path_within(key, other)
+        });
+        objects.filter_map(|parent| self.find_whole_version(parent)).chain(logged).max()
+    }
+
     /// Whether cluster version 2 may have stored the top-level `key` and it
     /// has outlasted a parent that is not below `version`. That write does not decide on it then.
     fn is_pinned(&self, key: &str, version: WriteVersion) -> bool {
@@ -458,7 +468,7 @@ impl<'a> VersionedDocument<'a> {
                 {
                     Shadowing::Version2
                 }
-                false => rules.shadowing,
+                false => rules.get_shadowing(),
             };
             let outcome = editor.set_field(field, version, shadowing, |change| {
                 if !change.is_outdated {

@@ -6,28 +6,11 @@ use itertools::{Itertools, iproduct};
 use lockstep_types::ErrorCode;
 use serde_json::{Value, json};
 
-use super::{create_row, create_task, create_upgraded_engine, export_versions, read_last_document};
-use crate::harness::Task;
-
-/// A known issue. Cluster version 2 stores the same state whether the update is late or repeated.
-#[test]
-#[should_panic(expected = "the late dotted key is skipped")]
-fn a_late_dotted_key_applies_below_a_sibling_of_version_2() {
-    let (replacement, update) = ((1, r#"POST"p":{"net":10,"gross":12}"#), (2, r#""p.gross":24"#));
-    let late = create_upgraded_engine(&[replacement, (3, r#""p.net":30"#)], &[]);
-    let repeated =
-        create_upgraded_engine(&[replacement, update, (3, r#""p.net":30,"p.gross":12"#)], &[]);
-    let stored = read_last_document(&repeated);
-    assert_eq!(read_last_document(&late), stored);
-    assert_eq!(export_versions(&late), export_versions(&repeated));
-
-    let task = create_task(1, update.1).with_version(update.0);
-    assert_eq!(repeated.apply_task(task.clone()).error, None);
-    assert_eq!(read_last_document(&repeated), stored);
-    let is_refused = late.apply_task(task).error.is_some();
-    let expected = Some(create_row(1, r#""p":{"net":30,"gross":24}"#));
-    assert!(is_refused || read_last_document(&late) == expected, "the late dotted key is skipped");
-}
+use super::{
+    create_engine_of_version, create_row, create_task, create_upgraded_engine, export_versions,
+    read_last_document,
+};
+use crate::harness::{Task, TestEngine};
 
 /// Applies `writes` at the versions from 1 on, and then those with `repeated_versions` again.
 fn assert_repeats_change_nothing(writes: &[&str], repeated_versions: &[usize]) {
@@ -222,17 +205,12 @@ fn a_late_filter_reads_no_dotted_key_that_an_object_has_removed() {
     assert_eq!(read_last_document(&engine), expected);
 }
 
-/// Asserts that `repeat` succeeds and changes nothing after the writes of both cluster versions.
-fn assert_repeat_is_ignored(
-    old_writes: &[(usize, &str)],
-    new_writes: &[(usize, &str)],
-    repeat: (usize, &str),
-) {
-    let engine = create_upgraded_engine(old_writes, new_writes);
-    let expected = read_last_document(&engine);
+/// Asserts that `repeat` succeeds and changes nothing in `engine`.
+fn assert_repeat_is_ignored(engine: &TestEngine, repeat: (usize, &str)) {
+    let expected = read_last_document(engine);
     let error = engine.apply_task(create_task(1, repeat.1).with_version(repeat.0)).error;
     assert_eq!(error, None, "the repeat failed");
-    assert_eq!(read_last_document(&engine), expected, "{old_writes:?}, {new_writes:?}");
+    assert_eq!(read_last_document(engine), expected);
 }
 
 const SOUTH_DELETION: &str = "FILTERq.supplier = south";
@@ -246,7 +224,9 @@ fn a_repeated_flat_row_restores_no_key_that_version_2_has_removed() {
         [r#""q":{"price":3}"#, r#""q":null"#, r#""q":[3]"#],
         [&[][..], &[(4, SOUTH_DELETION)]]
     ) {
-        assert_repeat_is_ignored(&[row, (2, second), (3, third)], filters, row);
+        let writes = [row, (2, second), (3, third)];
+        assert_repeat_is_ignored(&create_engine_of_version(3, &writes, filters), row);
+        assert_repeat_is_refused(&writes, &[], row);
     }
 }
 
@@ -260,7 +240,7 @@ fn a_repeated_dotted_key_succeeds_below_a_filter_and_a_newer_flat_column() {
         (4, SOUTH_DELETION),
         (5, r#""q.supplier":"east""#),
     ];
-    assert_repeat_is_ignored(&[], &writes, update);
+    assert_repeat_is_ignored(&create_upgraded_engine(&[], &writes), update);
 }
 
 #[test]
@@ -290,7 +270,7 @@ fn a_deletion_succeeds_repeatedly_below_a_filter_and_a_flat_row() {
         (5, r#""q.price":5"#),
         (6, r#""q.price":6"#),
     ];
-    assert_repeat_is_ignored(&[], &writes, deletion);
+    assert_repeat_is_ignored(&create_upgraded_engine(&[], &writes), deletion);
 }
 
 #[test]
@@ -301,7 +281,7 @@ fn a_repeated_object_succeeds_below_a_filter_and_swapped_price_lists() {
         (4, r#""q.supplier":"east""#),
         (3, r#""q.supplier":"west""#),
     ];
-    assert_repeat_is_ignored(&[], &writes, NORTH_UPDATE);
+    assert_repeat_is_ignored(&create_upgraded_engine(&[], &writes), NORTH_UPDATE);
 }
 
 #[test]
@@ -317,19 +297,8 @@ fn a_repeated_dotted_key_succeeds_within_merged_past_values() {
     assert_repeats_change_nothing(&writes, &[2, 2, 1, 3, 2]);
 }
 
-/// A known issue. A merged interval keeps up to four values.
-#[test]
-#[should_panic(expected = "the repeat failed")]
-fn a_repeated_dotted_key_succeeds_within_unknown_past_values() {
-    let updates = Vec::from_iter((2..=6).map(|price| format!(r#""p.net":{price}"#)));
-    let mut writes = vec![r#""p":{"net":1}"#];
-    writes.extend(updates.iter().map(String::as_str));
-    writes.extend([FREE_PART_DELETION, r#""p":{"net":8}"#, r#""p.net":9"#]);
-    assert_repeats_change_nothing(&writes, &[2]);
-}
-
 /// Asserts that `repeat` fails and changes nothing after the writes of both cluster versions.
-fn assert_repeat_is_refused(
+pub(super) fn assert_repeat_is_refused(
     old_writes: &[(usize, &str)],
     new_writes: &[(usize, &str)],
     repeat: (usize, &str),
@@ -359,20 +328,6 @@ fn a_repeated_update_deletes_no_document_of_version_2() {
     }
 }
 
-/// A known issue. The same state results if the row did not have `q.supplier` yet.
-#[test]
-#[should_panic(expected = "the dotted key is restored")]
-fn a_repeated_flat_row_restores_no_key_beside_a_scalar_of_version_2() {
-    let (row, scalar) = ((1, r#"POST"q":1,"q.supplier":"south""#), (3, r#""q":3"#));
-    let engine = create_upgraded_engine(&[row, (2, r#""q":{"supplier":"north"}"#), scalar], &[]);
-    let flat_table = create_upgraded_engine(&[(1, r#"POST"q":1"#), scalar], &[]);
-    let expected = read_last_document(&flat_table);
-    assert_eq!(read_last_document(&engine), expected);
-    assert_eq!(export_versions(&engine), export_versions(&flat_table));
-    engine.apply_task(create_task(1, row.1).with_version(row.0));
-    assert_eq!(read_last_document(&engine), expected, "the dotted key is restored");
-}
-
 #[test]
 fn a_repeated_flat_row_deletes_no_document_of_version_2() {
     let row = (1, r#"POST"q":1,"q.supplier":"south""#);
@@ -384,15 +339,6 @@ fn a_repeated_flat_row_deletes_no_document_of_version_2() {
 fn a_repeated_dotted_key_is_not_stored_beside_an_array_of_version_2() {
     assert_repeat_is_refused(&[NORTH_UPDATE, SOUTH_UPDATE, (3, r#""q":[]"#)], &[], SOUTH_UPDATE);
     let writes = [NORTH_UPDATE, SOUTH_UPDATE, (3, r#""q":[{"supplier":"east"}]"#)];
-    assert_repeat_is_ignored(&writes, &[], SOUTH_UPDATE);
-}
-
-/// A known issue: see `journal/bug-repeated-flat-row-restores-key-after-upgrade.md`.
-#[test]
-#[should_panic(expected = "the late update fails")]
-fn a_late_dotted_key_succeeds_below_a_parent_that_version_2_never_stored() {
-    let newer_writes = [(5, r#""q":3"#), (7, SOUTH_DELETION)];
-    let engine = create_upgraded_engine(&[(1, r#""z":1"#), (3, r#""z":3"#)], &newer_writes);
-    let outcome = engine.apply_task(create_task(1, SOUTH_UPDATE.1).with_version(SOUTH_UPDATE.0));
-    assert!(outcome.error.is_none(), "the late update fails");
+    assert_repeat_is_ignored(&create_engine_of_version(3, &writes, &[]), SOUTH_UPDATE);
+    assert_repeat_is_refused(&writes, &[], SOUTH_UPDATE);
 }

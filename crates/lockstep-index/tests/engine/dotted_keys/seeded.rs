@@ -1,7 +1,7 @@
 //! Seeded models of the writes to `p` and the keys below it, with every kind of value.
 
 use itertools::Itertools;
-use lockstep_index::iterate_parent_paths;
+use lockstep_index::{is_path_within, iterate_parent_paths};
 use lockstep_types::versions::ENGINE_VERSION;
 use lockstep_types::{ErrorCode, IndexOperation};
 use rand::prelude::*;
@@ -252,7 +252,7 @@ fn late_updates_within_merged_past_values_give_the_result_of_version_order() {
 }
 
 #[test]
-fn a_repeat_deletes_no_field_of_a_history_that_begins_in_version_2() {
+fn a_repeat_changes_no_field_of_a_history_that_begins_in_version_2() {
     let mut engine = TestEngine::new();
     for seed in 0..read_seed_count() * 4 {
         let random = &mut StdRng::seed_from_u64(seed);
@@ -272,13 +272,9 @@ fn a_repeat_deletes_no_field_of_a_history_that_begins_in_version_2() {
             apply_write(&engine, write);
             let actual = json!(read_last_document(&engine));
             assert!(
-                stored.keys().all(|key| actual.get(key).is_some()),
+                actual.as_object() == Some(&stored),
                 "seed {seed}, upgraded after {version_2_end}: {history} and {write:?} give {actual}"
             );
-            // See `a_repeated_dotted_key_stays_removed_with_its_object_of_version_2`.
-            if actual.as_object() != Some(&stored) {
-                break;
-            }
         }
     }
 }
@@ -347,7 +343,7 @@ fn list_keys_below_old_arrays(
 #[test]
 fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_2() {
     let mut engine = TestEngine::new();
-    for seed in 0..read_seed_count() * 4 {
+    for (seed, new_version) in (0..read_seed_count() * 4).cartesian_product([3, ENGINE_VERSION]) {
         let random = &mut StdRng::seed_from_u64(seed);
         let (old_count, new_count) = (random.random_range(1..6), random.random_range(0..3));
         let versions = 3..3 + old_count + new_count;
@@ -359,7 +355,7 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
         reset_index(&engine, Some("v"), seed % 2 == 0);
         let (mut applied, mut outdated) = (Vec::new(), Vec::new());
         for (index, write) in writes.iter().enumerate() {
-            engine.engine_version = if index < old_count { 2 } else { ENGINE_VERSION };
+            engine.engine_version = if index < old_count { 2 } else { new_version };
             let outcome = engine.apply_task(create_task(1, &write.1).with_version(write.0));
             let details: Value = outcome.details_json.as_deref().unwrap_or("{}").parse().unwrap();
             if outcome.error.is_none() {
@@ -367,7 +363,7 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
                 outdated.extend((details["outdatedDocuments"] != 1).then_some(write));
             }
         }
-        engine.engine_version = ENGINE_VERSION;
+        engine.engine_version = new_version;
         let oldest = (2, generate_write(random, 2));
         outdated.push(&oldest);
         outdated.retain(|(_, write)| !has_key_below_array(write));
@@ -392,7 +388,7 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
             let document = json!(read_last_document(&engine));
             assert!(ambiguous_keys.iter().all(|key| document.get(key).is_none()), "{history}");
             let is_refused = error == Some(ErrorCode::InvalidDocumentVersion)
-                && !ambiguous_keys.is_empty()
+                && (!ambiguous_keys.is_empty() || new_version > 3 && write.1.contains("\"p."))
                 && document == old_document;
             assert!(
                 is_refused || error.is_none() && actual == expected,
@@ -406,4 +402,79 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
 #[test]
 fn nested_writes_give_the_result_of_version_order_in_seed_8130() {
     check_seeds([8130], 24, 24, 0.0);
+}
+
+/// Applies `writes` in their order, those up to `version_2_end` in cluster version 2. Returns whether
+/// all succeeded.
+fn apply_across_upgrade(engine: &mut TestEngine, writes: &[&Write], version_2_end: usize) -> bool {
+    engine.engine_version = 2;
+    reset_index(engine, Some("v"), version_2_end.is_multiple_of(2));
+    let has_succeeded = writes.iter().all(|write| {
+        engine.engine_version = if write.0 <= version_2_end { 2 } else { ENGINE_VERSION };
+        apply_write(engine, write).is_none()
+    });
+    engine.engine_version = ENGINE_VERSION;
+    has_succeeded
+}
+
+/// Lists the positive numbers of `document` at and below the dotted `key`.
+fn list_key_values(document: &Option<Value>, key: &str) -> Vec<(String, u64)> {
+    let numbers = list_newer_numbers("", &json!(document), 0);
+    numbers.into_iter().filter(|(path, _)| is_path_within(&path[1..], key)).collect()
+}
+
+/// The reference gets every write in version order. A late or repeated row of dotted keys must give
+/// its document, or fail and change nothing.
+#[test]
+fn dotted_keys_below_writes_of_version_2_give_the_result_of_version_order_or_fail() {
+    let (mut engine, mut reference) = (TestEngine::new(), TestEngine::new());
+    let (mut accepted_count, mut refused_count) = (0, 0);
+    for seed in 0..read_seed_count() * 8 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (write_count, has_equal_values) = (random.random_range(3..7), seed % 4 == 0);
+        let (late_version, is_repeat) = (random.random_range(2..write_count), random.random());
+        let generate = |version| {
+            let number = if has_equal_values { random.random_range(1..3) } else { version };
+            let rows = [r#""p.a.b":N"#, r#""p.b":N"#, r#""p.a.a":N,"p.b":N,"stock":N"#];
+            match version == late_version {
+                true => (version, rows.choose(random).unwrap().replace('N', &number.to_string())),
+                false => (version, generate_write(random, number)),
+            }
+        };
+        let writes = Vec::from_iter((1..=write_count).map(generate));
+        let version_2_end = random.random_range(late_version..=write_count);
+        let earlier = Vec::from_iter(writes.iter().filter(|it| is_repeat || it.0 != late_version));
+        if !apply_across_upgrade(&mut reference, &Vec::from_iter(&writes), version_2_end)
+            || !apply_across_upgrade(&mut engine, &earlier, version_2_end)
+        {
+            continue;
+        }
+        let (stored, late_write) = (read_last_document(&engine), &writes[late_version - 1]);
+        let (error, actual) = (apply_write(&engine, late_write), read_last_document(&engine));
+        let is_expected = if error.is_some() {
+            refused_count += 1;
+            actual == stored
+        } else {
+            accepted_count += 1;
+            // The objects of version 2 left some dotted keys beside them, so the current rules may
+            // give another document. Each key must then have its values under one set of rules.
+            let expected = read_last_document(&reference);
+            actual == expected || {
+                apply_across_upgrade(&mut reference, &Vec::from_iter(&writes), 0);
+                let candidates = [expected, read_last_document(&reference)];
+                ["p.a.a", "p.a.b", "p.b", "stock"].iter().all(|key| {
+                    let values = list_key_values(&actual, key);
+                    candidates.iter().any(|it| list_key_values(it, key) == values)
+                })
+            }
+        };
+        assert!(
+            is_expected,
+            "seed {seed}, upgraded after {version_2_end}: {} and {late_write:?} give {}",
+            format_writes(&earlier),
+            json!(actual)
+        );
+    }
+    println!("{refused_count} tasks failed, and {accepted_count} succeeded");
+    assert!(refused_count < accepted_count);
 }
