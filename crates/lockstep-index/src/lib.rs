@@ -7,6 +7,7 @@
 pub mod analysis;
 mod cache;
 mod checkpoint;
+mod detached_filter;
 mod engine;
 pub mod filter;
 mod layers;
@@ -19,6 +20,7 @@ mod publisher;
 mod rank_directory;
 mod segment;
 mod settings;
+mod task_error;
 mod totals;
 mod update;
 mod version;

@@ -17,7 +17,8 @@ use super::{csv, merge_fields};
 use crate::document::Normalizer;
 use crate::parallel::map_in_parallel;
 use crate::storage::FileStore;
-use crate::update::{TaskApplier, TaskError, split_error};
+use crate::task_error::{TaskError, split_error};
+use crate::update::TaskApplier;
 use crate::{
     DocumentAddress, Flattener, IndexView, extract_document_id, iterate_fields, unescape_string,
 };

@@ -5,16 +5,12 @@ use std::io;
 use croaring::Bitmap;
 
 use super::change::DocumentChange;
-use super::detached_filter::build_filter_segment;
 use super::late_selection::correct_selection;
-use super::resolve::Resolver;
+use super::resolve::{Resolver, map_chunks};
+use crate::detached_filter::build_filter_segment;
 use crate::filter::Filter;
-use crate::parallel::map_in_parallel;
 use crate::segment::ReadBuffers;
 use crate::{IndexView, SegmentView, extract_document_id};
-
-/// Changed documents that one thread reads at a time.
-const CHUNK_LENGTH: usize = 1024;
 
 /// Estimates how many documents of `index` were written, deleted or moved since `base`.
 pub(super) fn estimate_changes(base: &IndexView, index: &IndexView) -> usize {
@@ -105,18 +101,6 @@ impl Conflicts {
 
 pub(super) fn list_live(index: &IndexView) -> Vec<Bitmap> {
     index.segments.iter().map(|segment| segment.live().clone()).collect()
-}
-
-/// Calls `map` in parallel on chunks of the ordinals of each segment.
-pub(super) fn map_chunks<T: Send>(
-    ordinals: &[Bitmap],
-    map: impl Fn(usize, &[u32]) -> io::Result<T> + Send + Sync,
-) -> io::Result<Vec<T>> {
-    let ordinals = Vec::from_iter(ordinals.iter().map(Bitmap::to_vec));
-    let chunks = ordinals.iter().enumerate().flat_map(|(segment_index, ordinals)| {
-        ordinals.chunks(CHUNK_LENGTH).map(move |ordinals| (segment_index, ordinals))
-    });
-    map_in_parallel(chunks.collect(), |(segment_index, ordinals)| map(segment_index, ordinals))
 }
 
 /// Returns the rows that name the documents at `ordinals`.

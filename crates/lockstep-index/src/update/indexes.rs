@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_types::{ApiError, ErrorCode, IndexSwap, TaskInput};
 
-use super::error::add_index_context;
+use crate::task_error::add_index_context;
 use crate::{IndexView, Version};
 
 pub(super) fn create_primary_key_conflict(primary_key: &str) -> ApiError {

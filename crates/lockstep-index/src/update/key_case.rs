@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 
 use lockstep_types::ApiError;
 
-use super::editor::create_case_error;
 use crate::payload::DocumentPayload;
+use crate::versioning::create_case_error;
 use crate::{IndexView, iterate_fields};
 
 /// Pairs each of `names` that no document has with the attributes of `index` and of its settings that

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::ApiError;
 use serde_json::value::RawValue;
 
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
@@ -11,22 +11,12 @@ use crate::payload::{
     DocumentPayload, RecordConverter, parse_json_payload, read_row_id_with_rules,
 };
 use crate::segment::hash_document_id;
-use crate::versioning::{VersionKind, WriteVersion, has_empty_version, read_version};
+use crate::versioning::RowVersions;
 use crate::{escape_document_id, extract_document_id, parse_document_id, unescape_string};
 
 /// The ids of a large payload are sorted in this many independent shards.
 const SHARD_COUNT: usize = 16;
 const MIN_SHARDED_DOCUMENT_COUNT: usize = 1 << 14;
-
-/// The versions in the documents of a payload.
-#[derive(Clone, Copy)]
-pub(super) struct VersionRange {
-    pub kind: VersionKind,
-    pub oldest: WriteVersion,
-    pub newest: WriteVersion,
-    /// The position of the first document with the newest version.
-    pub newest_position: u32,
-}
 
 /// The first document with an id is its *representative*, and stands for all of them.
 pub(super) struct KeyedPayload {
@@ -38,28 +28,14 @@ pub(super) struct KeyedPayload {
     positions_by_hash: Vec<Vec<(u32, u32)>>,
     /// All positions of each id that repeats, by representative.
     pub repeated_positions: HashMap<u32, Vec<u32>>,
-    pub versions: Option<VersionRange>,
-    pub has_unversioned_documents: bool,
-    /// Whether one of those has `null` or `""` in the attribute.
-    pub has_empty_versions: bool,
+    pub versions: RowVersions,
 }
 
 /// What one pass over some documents finds.
 #[derive(Default)]
 struct ChunkKeys {
     hashes: Vec<u32>,
-    /// The range of the numbers and that of the times.
-    versions: [Option<VersionRange>; 2],
-    has_unversioned_documents: bool,
-    has_empty_versions: bool,
-}
-
-fn extend_range(range: &mut Option<VersionRange>, other: VersionRange) {
-    let range = range.get_or_insert(other);
-    range.oldest = range.oldest.min(other.oldest);
-    if other.newest > range.newest {
-        (range.newest, range.newest_position) = (other.newest, other.newest_position);
-    }
+    versions: RowVersions,
 }
 
 impl KeyedPayload {
@@ -73,44 +49,17 @@ impl KeyedPayload {
         let chunks = documents.convert_documents(|keys: &mut ChunkKeys, position, document| {
             let id = read_row_id_with_rules(format, document, &primary_key, rules)?;
             keys.hashes.push(compute_short_hash(id));
-            match version_attribute.map(|name| read_version(document, name)).transpose()?.flatten()
-            {
-                Some((kind, version)) => extend_range(
-                    &mut keys.versions[kind as usize],
-                    VersionRange {
-                        kind,
-                        oldest: version,
-                        newest: version,
-                        newest_position: position,
-                    },
-                ),
-                None => {
-                    keys.has_unversioned_documents = true;
-                    keys.has_empty_versions |=
-                        version_attribute.is_some_and(|name| has_empty_version(document, name));
-                }
-            }
-            Ok(())
+            keys.versions.add_row(version_attribute, position, document)
         })?;
-        let mut versions = [None; 2];
-        for range in chunks.iter().flat_map(|keys| keys.versions).flatten() {
-            extend_range(&mut versions[range.kind as usize], range);
-        }
-        if let [Some(numbers), Some(_)] = versions {
-            let message =
-                "The versions of an index are all numbers or all times, but the payload has both.";
-            let error = ApiError::new(ErrorCode::InvalidDocumentVersion, message);
-            return Err(documents.locate_error(numbers.newest_position, error));
-        }
+        let versions =
+            RowVersions::from_chunks(chunks.iter().map(|keys| keys.versions), &documents)?;
         let mut payload = Self {
             positions_by_hash: sort_positions(&chunks, documents.document_count() as usize)?,
             documents,
             primary_key,
             representatives: Vec::new(),
             repeated_positions: HashMap::default(),
-            versions: versions[0].or(versions[1]),
-            has_unversioned_documents: chunks.iter().any(|keys| keys.has_unversioned_documents),
-            has_empty_versions: chunks.iter().any(|keys| keys.has_empty_versions),
+            versions,
         };
         payload.group_repeated_ids()?;
         Ok(payload)

@@ -7,18 +7,15 @@ use croaring::Bitmap;
 use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
-use super::conflicts::map_chunks;
-use super::decision::{Decision, WriteResult};
-use super::detached_filter::build_state_segment;
-use super::error::TaskError;
-use super::filter_floors::list_filter_paths;
-use super::resolve::{ChangeFilters, Resolver};
+use super::resolve::{Resolver, map_chunks};
 use super::summary::ChangeSummary;
+use crate::detached_filter::build_state_segment;
 use crate::filter::Filter;
 use crate::parallel::map_in_parallel;
 use crate::segment::ReadBuffers;
 use crate::storage::FileStore;
-use crate::versioning::TaskTime;
+use crate::task_error::TaskError;
+use crate::versioning::{Decision, TaskTime, WriteResult, list_filter_paths};
 use crate::{DocumentAddress, IndexView};
 
 /// Floors that one thread resolves at a time.
@@ -33,7 +30,7 @@ pub(super) fn correct_selection(
     selection: &mut [Bitmap],
 ) -> io::Result<()> {
     let Resolver { files, index, change, .. } = resolver;
-    if !index.metadata.versions.keeps_history() || change.get_fixed_version().is_none() {
+    if !index.metadata.versions.keeps_history() || change.versions.get_fixed_version().is_none() {
         return Ok(());
     }
     let paths = list_filter_paths(filter);
@@ -81,16 +78,18 @@ pub(super) fn correct_floors(
     enqueued_at: TimestampMicros,
 ) -> Result<(), TaskError> {
     let has_effect = change.has_selection() && index.metadata.versions.keeps_history();
-    let Some(version) = change.get_fixed_version().filter(|_| has_effect) else { return Ok(()) };
+    let Some(version) = change.versions.get_fixed_version().filter(|_| has_effect) else {
+        return Ok(());
+    };
     // Of the selections with a floor's own version, only one without a filter changes it.
-    let has_filter = change.parse_filter().is_some();
+    let has_filter = change.versions.parse_filter().is_some();
     let min_floor = if has_filter { version.get_successor() } else { version };
     let table = index.floors.clone();
     let ids = index.metadata.versions.list_conditional_floors(&table, min_floor);
     if ids.is_empty() {
         return Ok(());
     }
-    let filters = ChangeFilters::new(index, change);
+    let filters = change.versions.collect_filters(index);
     let resolver = Resolver::new(files, index, (change, &filters), TaskTime::Known(enqueued_at));
     let skips_creation = change.get_upload().is_some_and(|upload| upload.skip_creation);
     let chunks = map_in_parallel(ids.chunks(FLOOR_CHUNK_LENGTH).collect(), |ids| {

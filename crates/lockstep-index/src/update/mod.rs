@@ -1,29 +1,21 @@
 //! Task application: each operation maps an index state to the next one, or fails and changes nothing.
 //!
 //! A task that changes documents passes through `change` (parsing and checks), `resolve` (lookups),
-//! `decision` (the meaning of the writes to one id) and `write` (segments). `rebase` carries the
+//! `versioning` (the meaning of the writes to one id) and `write` (segments). `rebase` carries the
 //! result of those steps from an earlier version to the current one.
 
 mod change;
 mod conflicts;
-mod decision;
-mod detached_filter;
-mod editor;
-mod error;
-mod filter_floors;
 mod indexes;
 mod key_case;
 mod keyed_payload;
 mod late_selection;
-mod past_state;
 mod preparation;
 mod rebase;
 mod reindex;
 mod resolution;
 mod resolve;
 mod summary;
-mod version_order;
-mod version_transfer;
 mod write;
 
 use std::io;
@@ -33,13 +25,13 @@ use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
 use serde_json::json;
 
 use self::change::DocumentChange;
-use self::error::add_index_context;
-pub(crate) use self::error::{TaskError, split_error};
 pub(crate) use self::preparation::*;
 use self::summary::DocumentCounts;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;
 use crate::storage::FileStore;
+use crate::task_error::{TaskError, add_index_context, split_error};
+use crate::versioning::{restore_versions, select_version_rules};
 use crate::{IndexView, SettingsPatch, Version};
 
 /// Applies one task to a version that is not yet published.
@@ -137,7 +129,7 @@ impl<'a> TaskApplier<'a> {
                 let payload = (*self.get_payload()?.bytes).as_ref();
                 self.change_index(index_uid, false, |index| {
                     index.metadata.epoch = task.uid;
-                    version_transfer::restore_versions(files, index, payload)
+                    restore_versions(files, index, payload)
                 })?;
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {
@@ -201,16 +193,8 @@ impl<'a> TaskApplier<'a> {
         if allow_creation && !self.version.indexes.contains_key(uid) {
             indexes::create_index(self.version, self.task, uid, None)?;
         }
-        let old_index = self.version.get_index(uid)?;
-        let mut index = IndexView::clone(old_index);
-        index.metadata.versions.select_rules(
-            &mut index.floors,
-            self.version.engine_version,
-            || {
-                let attribute = old_index.settings().version_attribute.as_deref()?;
-                reindex::find_version_kind(old_index, attribute, usize::MAX)
-            },
-        );
+        let mut index =
+            select_version_rules(self.version.get_index(uid)?, self.version.engine_version);
         // Meilisearch names the index in every error except those of document writes.
         let is_write = matches!(self.task.operation, Some(IndexOperation::WriteDocuments { .. }));
         let result = split_error(change(&mut index))?

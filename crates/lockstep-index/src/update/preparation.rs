@@ -10,7 +10,6 @@ use lockstep_types::{
 };
 
 use super::change::{DocumentChange, select_primary_key};
-use super::error::split_error;
 use super::keyed_payload::IdList;
 use super::rebase::PreparedChange;
 use super::reindex::PreparedSettings;
@@ -18,6 +17,7 @@ use crate::migration::TaskRules;
 use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::storage::FileStore;
+use crate::task_error::split_error;
 use crate::versioning::{WriteVersion, parse_version, read_version};
 use crate::{IndexView, Settings, SettingsPatch, Version, extract_document_id, iterate_fields};
 

@@ -13,17 +13,17 @@ use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
 use super::conflicts::{Conflicts, estimate_changes};
-use super::error::TaskError;
 use super::resolution::{NewDocument, Resolution};
-use super::resolve::{ChangeFilters, ResolveError, Resolver};
+use super::resolve::{ResolveError, Resolver};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use super::write::{
-    ChangeSource, apply_change, count_selected, locate_error, select_documents, write_resolution,
+    ChangeSource, apply_change, finish_change, locate_error, select_documents, write_resolution,
 };
 use crate::filter::Filter;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::storage::FileStore;
-use crate::versioning::TaskTime;
+use crate::task_error::TaskError;
+use crate::versioning::{TaskFilters, TaskTime};
 use crate::{IndexView, SegmentView, extract_document_id, iterate_fields};
 
 /// Writing this many bytes of JSON costs about as much as a rebase over one changed document.
@@ -43,7 +43,7 @@ enum PreparedOutcome {
 
 pub(crate) struct PreparedChange {
     pub(super) change: Arc<DocumentChange>,
-    filters: Arc<ChangeFilters>,
+    filters: Arc<TaskFilters>,
     pub(super) input_bytes: u64,
     task_time: TaskTime,
     /// The index that the change ran against, after `begin_change`.
@@ -61,8 +61,10 @@ impl PreparedChange {
         input_bytes: u64,
     ) -> io::Result<Option<Self>> {
         let Some((base, filter)) = begin_preparation(&change, index) else { return Ok(None) };
-        let Some(task_time) = change.select_task_time(&base, None) else { return Ok(None) };
-        let filters = Arc::new(ChangeFilters::new(&base, &change));
+        let Some(task_time) = change.versions.select_task_time(&base, None) else {
+            return Ok(None);
+        };
+        let filters = Arc::new(change.versions.collect_filters(&base));
         let resolver = Resolver::new(files, &base, (&change, &filters), task_time);
         let selection = select_documents(resolver, filter.as_ref())?;
         let outcome = match resolver.resolve_documents(&change.list_rows(), &selection) {
@@ -89,7 +91,7 @@ impl PreparedChange {
     /// Whether `new` gets past the checks of the whole index.
     pub(super) fn is_possible(change: &DocumentChange, index: &IndexView) -> bool {
         begin_preparation(change, index)
-            .is_some_and(|(base, _)| change.select_task_time(&base, None).is_some())
+            .is_some_and(|(base, _)| change.versions.select_task_time(&base, None).is_some())
     }
 
     pub(super) fn estimate_changes(&self, index: &IndexView) -> usize {
@@ -102,7 +104,7 @@ impl PreparedChange {
         let max_change_count =
             MIN_REBASED_CHANGE_COUNT.max((self.input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
         let has_same_rules = |(index, _): (IndexView, _)| {
-            let oldest = change.get_oldest_version(base);
+            let oldest = change.versions.get_oldest_version(base);
             base.metadata.versions.has_same_rules(&index.metadata.versions, oldest)
         };
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
@@ -183,11 +185,14 @@ impl PreparedChange {
                 let (segments, summary) =
                     self.rebase_onto(files, (result, summary), &index, &conflicts)?;
                 *published = IndexView { segments, ..index };
-                let selected_count = count_selected(&conflicts.selection);
-                return self
-                    .change
-                    .finish_change((files, published), &summary, selected_count, enqueued_at)
-                    .map(Some);
+                let change = (&*self.change, &summary);
+                return finish_change(
+                    (files, published),
+                    change,
+                    &conflicts.selection,
+                    enqueued_at,
+                )
+                .map(Some);
             }
             PreparedOutcome::RejectedRow(row) => {
                 let earlier_rows =

@@ -7,17 +7,14 @@ use std::sync::Arc;
 use croaring::Bitmap;
 use lockstep_types::ApiError;
 
-use super::error::{TaskError, split_error};
 use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
 use crate::segment::{DerivedSections, LiveSet, MergeSource, SegmentBuilder};
 use crate::storage::FileStore;
-use crate::versioning::{VersionKind, read_version};
-use crate::{IndexView, SegmentView, SettingsPatch, is_path_within, iterate_fields};
-
-/// Before cluster version 3, a new `versionAttribute` takes its kind from this many of the oldest documents.
-const VERSION_SAMPLE_COUNT: usize = 1000;
+use crate::task_error::{TaskError, split_error};
+use crate::versioning::change_version_settings;
+use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
 
 /// A new segment counts as one changed document for this many of its bytes.
 const SEGMENT_BYTES_PER_CHANGE: u64 = 256;
@@ -113,18 +110,7 @@ pub(super) fn update_settings(
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
-    if rebuilds_columns {
-        index.metadata.versions.change_columns(&index.schema.settings, &schema.settings);
-    }
-    if schema.settings.version_attribute != index.settings().version_attribute {
-        let old_index = index.clone();
-        let [old, new] =
-            [old_index.settings(), &schema.settings].map(|it| it.version_attribute.as_deref());
-        index.metadata.versions.change_attribute(&mut index.floors, (old, new), |reads_all| {
-            let max_count = if reads_all { usize::MAX } else { VERSION_SAMPLE_COUNT };
-            find_version_kind(&old_index, new?, max_count)
-        });
-    }
+    change_version_settings(index, &schema.settings, rebuilds_columns);
     index.schema = schema;
     if !rebuilds_text && !rebuilds_columns {
         return Ok(false);
@@ -154,24 +140,6 @@ pub(super) fn update_settings(
         pin_merge_inputs(index, group);
     }
     Ok(true)
-}
-
-/// Returns the kind of the first valid version among the `max_count` oldest documents.
-pub(super) fn find_version_kind(
-    index: &IndexView,
-    attribute: &str,
-    max_count: usize,
-) -> Option<VersionKind> {
-    index.field_distribution().keys().find(|name| is_path_within(attribute, name))?;
-    let runs = index.segments.iter().map(|segment| {
-        segment.live().iter().map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))
-    });
-    let documents =
-        itertools::kmerge_by(runs, |left: &(u64, _, _), right: &(u64, _, _)| left.0 < right.0);
-    let buffer = &mut Vec::new();
-    documents.take(max_count).find_map(|(_, segment, ordinal)| {
-        Some(read_version(segment.read_document(ordinal, buffer), attribute).ok()??.0)
-    })
 }
 
 /// Replaces `segment` by `prepared` plus the changes since the preparation. Returns a new segment

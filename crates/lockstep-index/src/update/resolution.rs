@@ -2,10 +2,10 @@
 
 use croaring::Bitmap;
 
-use super::decision::{Decision, StoredDocument, WriteResult};
 use super::summary::ChangeSummary;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::segment::{Patch, PatchBuffer};
+use crate::versioning::{Decision, StoredDocument, WriteResult};
 use crate::{DocumentAddress, IndexView, apply_patch};
 
 /// A document for a new segment. A payload can have millions, so absent parts are `u32::MAX`.

@@ -3,21 +3,21 @@
 use std::io;
 
 use croaring::Bitmap;
-use lockstep_types::{ApiError, ErrorCode, WriteMethod};
+use lockstep_types::{ApiError, ErrorCode};
 
-use super::change::{DocumentChange, Rows, Upload, has_dotted_fields};
-use super::decision::{Action, Decision, StoredDocument, Write, WriteResult, WriteRules};
-use super::detached_filter::build_filter_segment;
-use super::filter_floors::{FilterFloors, PendingState};
-use super::past_state::PastState;
+use super::change::{DocumentChange, Rows};
 use super::resolution::{NewDocument, Resolution, Target};
+use crate::detached_filter::build_filter_segment;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::migration::TaskRules;
 use crate::parallel::map_in_parallel;
 use crate::payload::RecordConverter;
 use crate::segment::{ReadBuffers, hash_document_id};
 use crate::storage::FileStore;
-use crate::versioning::{TaskTime, VersionRules, WriteVersion, has_empty_version, read_version};
+use crate::versioning::{
+    Decision, PastState, PendingState, StoredDocument, TaskFilters, TaskTime, WriteResult,
+    WriteRules, WriteVersion,
+};
 use crate::{DocumentAddress, IndexView, extract_document_id};
 
 /// Documents whose lookups overlap their cache misses.
@@ -26,6 +26,9 @@ const PREFETCH_BATCH_LENGTH: usize = 32;
 /// One thread resolves at most this many documents at a time, and about this much stored JSON.
 const MAX_CHUNK_LENGTH: u64 = 2048;
 const CHUNK_BYTES: u64 = 4 << 20;
+
+/// Documents that one thread of [`map_chunks`] reads at a time.
+const READ_CHUNK_LENGTH: usize = 1024;
 
 pub(super) enum ResolveError {
     /// The first document that fails the task, with its row if it has one.
@@ -38,31 +41,12 @@ fn select_error(left: Option<ApiError>, right: Option<ApiError>) -> Option<ApiEr
     left.into_iter().chain(right).min_by(|left, right| left.message.cmp(&right.message))
 }
 
-/// The filters that concern a change. They are valid for every index with the same version rules.
-pub(super) struct ChangeFilters {
-    floors: FilterFloors,
-    /// The result of [`DocumentChange::list_filter_paths`].
-    paths: Option<Vec<String>>,
-}
-
-impl ChangeFilters {
-    pub fn new(index: &IndexView, change: &DocumentChange) -> Self {
-        let mut floors = FilterFloors::new(index, change.get_oldest_version(index));
-        let paths = change.list_filter_paths(index);
-        if let Some(filter) = paths.as_ref().and_then(|_| change.parse_filter()) {
-            floors.add_own_filter(filter);
-        }
-        Self { floors, paths }
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Resolver<'a> {
     pub files: &'a FileStore,
     pub index: &'a IndexView,
     pub change: &'a DocumentChange,
     rules: WriteRules<'a>,
-    filter_paths: Option<&'a [String]>,
 }
 
 impl<'a> Resolver<'a> {
@@ -70,26 +54,10 @@ impl<'a> Resolver<'a> {
     pub fn new(
         files: &'a FileStore,
         index: &'a IndexView,
-        (change, filters): (&'a DocumentChange, &'a ChangeFilters),
+        (change, filters): (&'a DocumentChange, &'a TaskFilters),
         task_time: TaskTime,
     ) -> Self {
-        let (state, floors) = (&index.metadata.versions, &index.floors);
-        let attribute = index.settings().version_attribute.as_deref();
-        let rules = WriteRules {
-            schema: &index.schema,
-            primary_key: index.primary_key().unwrap_or_default(),
-            has_dotted_keys: has_dotted_fields(index),
-            task_rules: change.rules,
-            versions: attribute.map(|attribute| VersionRules {
-                attribute,
-                settings: index.settings(),
-                state,
-                floors,
-                task_time,
-            }),
-            filter_floors: &filters.floors,
-        };
-        Self { files, index, change, rules, filter_paths: filters.paths.as_deref() }
+        Self { files, index, change, rules: filters.create_rules(index, change.rules, task_time) }
     }
 
     /// Resolves `rows`, and deletes the documents of `selection` that none of them names.
@@ -148,11 +116,7 @@ impl<'a> Resolver<'a> {
             if pending_states.is_empty() {
                 return Ok(result);
             }
-            self.rules.filter_floors.evaluate_states(
-                self.files,
-                (self.index, self.change.rules),
-                pending_states,
-            )?;
+            self.rules.evaluate_states(self.files, self.index, pending_states)?;
         }
     }
 
@@ -165,13 +129,13 @@ impl<'a> Resolver<'a> {
         json: &mut String,
     ) -> Option<PastState> {
         let (segment, version) =
-            (&self.index.segments[segment_index], self.change.get_fixed_version()?);
+            (&self.index.segments[segment_index], self.change.versions.get_fixed_version()?);
         let stamp = segment.get_versions(ordinal);
-        if !self.rules.versions?.spans_version(stamp, version) {
+        if !self.rules.spans_version(stamp, version) {
             return None;
         }
         segment.load_document(ordinal, json);
-        self.rules.find_past_state(StoredDocument { json, stamp }, self.filter_paths?, version)
+        self.rules.find_past_state(StoredDocument { json, stamp }, version)
     }
 
     /// Whether the filter of the change may match what a newer filter has removed from a stored
@@ -183,8 +147,8 @@ impl<'a> Resolver<'a> {
     ) -> bool {
         let segment = &self.index.segments[address.segment_index];
         let stamp = segment.get_versions(address.ordinal);
-        let rules = self.rules.versions.zip(self.change.get_fixed_version());
-        if !rules.is_some_and(|(rules, version)| rules.has_condition_above(stamp, version)) {
+        let version = self.change.versions.get_fixed_version();
+        if !version.is_some_and(|version| self.rules.has_condition_above(stamp, version)) {
             return false;
         }
         let (json, result) = (&mut String::new(), &mut WriteResult::default());
@@ -271,28 +235,6 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    fn create_write<'b>(&self, upload: &Upload, document: &'b str) -> Write<'b> {
-        let read_row_version =
-            || Some(read_version(document, self.rules.versions?.attribute).ok()??.1);
-        let action = match upload.method {
-            WriteMethod::Replace => Action::Replace(document),
-            WriteMethod::Update => Action::Update(document),
-        };
-        let version = self.change.get_fixed_version().or_else(read_row_version);
-        let lowest = || self.is_version_empty(upload, document).then_some(WriteVersion::LOWEST);
-        let feed_hash = self.filter_paths.and_then(|_| self.change.compute_feed_hash());
-        Write { action, version: version.or_else(lowest), filter_paths: None, feed_hash }
-    }
-
-    /// Whether the row `document` has a version of unknown age, which counts as the lowest.
-    fn is_version_empty(&self, upload: &Upload, document: &str) -> bool {
-        upload.payload.has_empty_versions
-            && self.change.get_fixed_version().is_none()
-            && self.rules.versions.is_some_and(|rules| {
-                rules.state.keeps_history() && has_empty_version(document, rules.attribute)
-            })
-    }
-
     fn resolve_row(
         &self,
         (row, id, document): (u32, &str, &str),
@@ -303,19 +245,24 @@ impl<'a> Resolver<'a> {
             let decision = self.resolve_deletion(id, stored, result);
             return decision.map_err(|error| ResolveError::Rejected(None, error));
         };
-        let mut is_version_empty = self.is_version_empty(upload, document);
+        let versions = &self.change.versions;
+        let mut is_version_empty = versions.is_version_empty(&self.rules, document);
         let decision = match upload.payload.repeated_positions.get(&row) {
-            None => {
-                self.rules.resolve_write(id, stored, &[self.create_write(upload, document)], result)
-            }
+            None => self.rules.resolve_write(
+                id,
+                stored,
+                &[versions.create_write(&self.rules, document)],
+                result,
+            ),
             Some(positions) => {
                 let converter = &mut RecordConverter::default();
                 let read_document =
                     |&position| upload.payload.read_document(position, converter).to_owned();
                 let documents = Vec::from_iter(positions.iter().map(read_document));
-                is_version_empty = documents.iter().any(|it| self.is_version_empty(upload, it));
+                is_version_empty =
+                    documents.iter().any(|it| versions.is_version_empty(&self.rules, it));
                 let mut writes = Vec::from_iter(
-                    documents.iter().map(|document| self.create_write(upload, document)),
+                    documents.iter().map(|document| versions.create_write(&self.rules, document)),
                 );
                 if self.index.metadata.versions.uses_times() {
                     // The task's time is later than the versions that were written before it.
@@ -329,7 +276,7 @@ impl<'a> Resolver<'a> {
                 "Document `{id}` has an empty `{}`, so its order among the other writes to that id \
                  is unknown. Fill in the version, pass the `version` parameter, or omit the \
                  attribute to overwrite any version.",
-                self.rules.versions.map_or("", |rules| rules.attribute)
+                versions.attribute.as_deref().unwrap_or_default()
             );
             let error = ApiError::new(ErrorCode::InvalidDocumentVersion, message);
             return Err(ResolveError::Rejected(Some(row), error));
@@ -343,8 +290,7 @@ impl<'a> Resolver<'a> {
         stored: Option<StoredDocument>,
         result: &mut WriteResult,
     ) -> Result<Decision, ApiError> {
-        let (version, filter_paths) = (self.change.get_fixed_version(), self.filter_paths);
-        let write = Write { action: Action::Delete, version, filter_paths, feed_hash: None };
+        let write = self.change.versions.create_deletion(&self.rules);
         self.rules.resolve_write(id, stored, &[write], result)
     }
 
@@ -390,7 +336,7 @@ impl<'a> Resolver<'a> {
     /// The highest floor of a filtered feed that is above some row, in an index without histories.
     fn find_highest_filtered_floor(&self) -> WriteVersion {
         let state = &self.index.metadata.versions;
-        (state.iterate_feed_floors(self.change.get_oldest_version(self.index)))
+        (state.iterate_feed_floors(self.change.versions.get_oldest_version(self.index)))
             .filter(|floor| floor.filter.is_some() && !state.keeps_history())
             .map(|floor| floor.version)
             .max()
@@ -414,7 +360,7 @@ impl<'a> Resolver<'a> {
             .index
             .metadata
             .versions
-            .iterate_feed_floors(self.change.get_oldest_version(self.index))
+            .iterate_feed_floors(self.change.versions.get_oldest_version(self.index))
         {
             let filter = floor
                 .filter
@@ -453,8 +399,10 @@ impl<'a> Resolver<'a> {
             .repeated_positions
             .get(&row)
             .map_or(std::slice::from_ref(&row), Vec::as_slice);
+        let versions = &self.change.versions;
         positions.iter().any(|&position| {
-            self.create_write(upload, upload.payload.read_document(position, converter))
+            versions
+                .create_write(&self.rules, upload.payload.read_document(position, converter))
                 .version
                 .is_none()
         })
@@ -489,4 +437,16 @@ impl<'a> Resolver<'a> {
         assert!(matches!(decision, Ok(Decision::Rewrite)), "a resolution is repeatable");
         result
     }
+}
+
+/// Calls `map` in parallel on chunks of the ordinals of each segment.
+pub(super) fn map_chunks<T: Send>(
+    ordinals: &[Bitmap],
+    map: impl Fn(usize, &[u32]) -> io::Result<T> + Send + Sync,
+) -> io::Result<Vec<T>> {
+    let ordinals = Vec::from_iter(ordinals.iter().map(Bitmap::to_vec));
+    let chunks = ordinals.iter().enumerate().flat_map(|(segment_index, ordinals)| {
+        ordinals.chunks(READ_CHUNK_LENGTH).map(move |ordinals| (segment_index, ordinals))
+    });
+    map_in_parallel(chunks.collect(), |(segment_index, ordinals)| map(segment_index, ordinals))
 }

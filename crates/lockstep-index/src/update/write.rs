@@ -7,16 +7,16 @@ use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
 use super::conflicts::list_live;
-use super::error::TaskError;
-use super::late_selection::correct_selection;
+use super::late_selection::{correct_floors, correct_selection};
 use super::resolution::{NewDocument, Resolution, SegmentChanges};
-use super::resolve::{ChangeFilters, ResolveError, Resolver};
+use super::resolve::{ResolveError, Resolver};
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::PREFETCH_DISTANCE;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder, SortedPatches};
 use crate::storage::FileStore;
+use crate::task_error::TaskError;
 use crate::{IndexView, SegmentView};
 
 /// Patches that a task adds to its segments at a time, which bounds its memory.
@@ -31,8 +31,9 @@ pub(super) fn apply_change(
 ) -> Result<DocumentCounts, TaskError> {
     let filter = change.begin_change(index)?;
     change.check_version_lead(enqueued_at)?;
-    let task_time = change.select_task_time(index, Some(enqueued_at)).expect("the time is known");
-    let filters = ChangeFilters::new(index, change);
+    let task_time =
+        change.versions.select_task_time(index, Some(enqueued_at)).expect("the time is known");
+    let filters = change.versions.collect_filters(index);
     let resolver = Resolver::new(files, index, (change, &filters), task_time);
     let selection = select_documents(resolver, filter.as_ref())?;
     let resolution = resolver
@@ -41,7 +42,20 @@ pub(super) fn apply_change(
     check_field_count(resolution.summary.totals.count_changed_fields(1))?;
     let summary;
     (index.segments, summary) = write_resolution(resolver, index.segments.clone(), resolution)?;
-    change.finish_change((files, index), &summary, count_selected(&selection), enqueued_at)
+    finish_change((files, index), (change, &summary), &selection, enqueued_at)
+}
+
+/// Makes the changes to the whole `index` that follow those of its segments.
+pub(super) fn finish_change(
+    (files, index): (&FileStore, &mut IndexView),
+    (change, summary): (&DocumentChange, &ChangeSummary),
+    selection: &[Bitmap],
+    enqueued_at: TimestampMicros,
+) -> Result<DocumentCounts, TaskError> {
+    let selected_count = selection.iter().map(Bitmap::cardinality).sum();
+    change.record_summary((files, index), summary, selected_count, enqueued_at)?;
+    correct_floors((files, index), (change, summary), enqueued_at)?;
+    Ok(summary.counts)
 }
 
 /// Adds the line of the failing row to the message.
@@ -71,10 +85,6 @@ pub(super) fn select_documents(
         None if change.has_selection() => list_live(index),
         None => Vec::new(),
     })
-}
-
-pub(super) fn count_selected(selection: &[Bitmap]) -> u64 {
-    selection.iter().map(Bitmap::cardinality).sum()
 }
 
 /// Applies `resolution` to `segments`, which have the ordinals of those of `resolver.index`.

@@ -1,37 +1,43 @@
-//! The order of writes under `versionAttribute`: versions, the stamp that is stored beside each
-//! document, and the floors of absent ids. docs/documents.md states the rules.
+//! Decides what the writes to one id do, and orders them under `versionAttribute`.
+//!
+//! The rules, which docs/documents.md states for users:
+//!
+//! 1. A document is what applying its writes in version order gives. Of equal versions, the later
+//!    arrival wins. An index without the setting gives every write the same version.
+//! 2. Each top-level field has a version, and each id a *floor* below which no write applies. A
+//!    replacement or a deletion sets the floor. That is enough for writes of whole fields.
+//! 3. A dotted key or a filter depends on the state at its version, so a document also has a bounded
+//!    *history*, and the index keeps the filters of its deletions and full feeds.
+//! 4. If the result needs what the history lacks, the task fails and changes nothing.
+//! 5. The state digest covers all of that. A changed result needs a flag in `TaskRules`.
+//!
+//! | Module | Scope |
+//! | --- | --- |
+//! | `resolve`, `write` | One id. [`WriteRules::resolve_write`] is the entry point, and is pure |
+//! | `editor`, `order`, `past_state` | One document: its fields, its late writes and its past values |
+//! | `task`, `filter_floors` | What one task reads from and adds to the state of the whole index |
+//! | `index`, `transfer` | That state when the rules or the settings change, and in `restore-index` |
+//! | `stored` | The encodings |
 
-mod arrival;
-mod dotted_writes;
-mod feed_floor;
-mod history;
-mod intervals;
-mod large_objects;
-mod removed_document;
-mod stamp;
-mod state;
-mod value;
-mod write_table;
+mod editor;
+mod filter_floors;
+mod index;
+mod order;
+mod past_state;
+mod resolve;
+mod stored;
+mod task;
+mod transfer;
+mod write;
 
-pub(crate) use arrival::ArrivalRange;
-pub(crate) use dotted_writes::{DottedWrites, KeyWrite, RemovedKey, ValueKind};
-pub(crate) use feed_floor::{FeedFloor, SelectionKind, hash_feed};
-pub(crate) use history::{FloorCondition, History, MatchedValue, WriteScope};
-pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue, ValueInterval};
-pub(crate) use large_objects::{
-    are_overlapping, create_past_value, is_large_object, may_omit_paths, prune_object,
+pub(crate) use self::editor::create_case_error;
+pub(crate) use self::filter_floors::{PendingState, list_filter_paths};
+pub(crate) use self::index::{change_version_settings, select_version_rules};
+pub(crate) use self::past_state::PastState;
+pub use self::stored::validate_version;
+pub(crate) use self::stored::{
+    FloorCondition, TaskTime, VersionState, WriteVersion, parse_version, read_version,
 };
-pub(crate) use removed_document::{OmittedNames, RemovedDocument};
-pub(crate) use stamp::Stamp;
-pub(crate) use state::{
-    FloorEntry, IndexVersions, TaskTime, VersionRules, VersionState, create_time_token,
-    decode_floor, decode_floor_condition,
-};
-pub use value::validate_version;
-pub(crate) use value::{
-    ParsedVersion, VersionKind, WriteVersion, has_empty_version, parse_version, read_version,
-};
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}
+pub(crate) use self::task::{RowVersions, TaskFilters, TaskVersions};
+pub(crate) use self::transfer::restore_versions;
+pub(crate) use self::write::{Decision, StoredDocument, WriteResult, WriteRules};
