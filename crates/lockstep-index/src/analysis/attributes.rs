@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use compact_str::CompactString;
 use foldhash::HashSet;
+use smallvec::SmallVec;
 
 use crate::{Settings, is_path_within, iterate_parent_paths};
 
@@ -76,20 +77,26 @@ const CODE_NAMES: [&str; 13] = [
     "artikelnummer",
 ];
 
+/// `numberOfDoors` and `oemPrice` hold no part number.
+const QUANTITY_NAMES: [&str; 6] = ["of", "price", "cost", "stock", "count", "quantity"];
+
 /// Later searchable attributes share this rank.
 const MAX_ATTRIBUTE_RANK: usize = 14;
 
-/// The lowercase words of a path in snake, kebab or camel case.
-fn split_path_words(path: &str) -> Vec<String> {
-    let mut spaced = String::with_capacity(path.len() + 4);
-    let mut is_after_lowercase = false;
+/// The lowercase words of a path in snake, kebab or camel case. Each price update calls this, so a
+/// short path allocates nothing.
+fn split_path_words(path: &str) -> SmallVec<[CompactString; 4]> {
+    let (mut spaced, mut is_after_lowercase) = (CompactString::default(), false);
     for character in path.chars() {
         spaced.extend((is_after_lowercase && character.is_uppercase()).then_some('_'));
-        super::push_normalized(character, &mut spaced);
+        match character.is_ascii() {
+            true => spaced.push(character.to_ascii_lowercase()),
+            false => spaced.push_str(&super::normalize_text(character.encode_utf8(&mut [0; 4]))),
+        }
         is_after_lowercase = character.is_lowercase();
     }
     let words = spaced.split(|character: char| !character.is_alphabetic());
-    words.filter(|word| !word.is_empty()).map(str::to_owned).collect()
+    words.filter(|word| !word.is_empty()).map(CompactString::new).collect()
 }
 
 /// Whether the attribute at `path` classifies a document, judging by its name.
@@ -97,16 +104,31 @@ pub fn is_category_attribute(path: &str) -> bool {
     split_path_words(path).iter().any(|word| CATEGORY_NAMES.contains(&&**word))
 }
 
-/// Whether there are no `partNumberAttributes`, and the name `path` says that it could be one.
-pub(crate) fn has_part_number_name(settings: &Settings, path: &str) -> bool {
-    settings.part_number_attributes.is_empty()
-        && split_path_words(path).iter().any(|word| CODE_NAMES.contains(&&**word))
+/// Whether `path` has a word such as `sku`, and no later word names something else, as in `oemBrand`.
+pub(crate) fn has_part_number_name(path: &str) -> bool {
+    let words = split_path_words(path);
+    let Some(index) = words.iter().rposition(|word| CODE_NAMES.contains(&&**word)) else {
+        return false;
+    };
+    let other_names = [&QUANTITY_NAMES[..], &TITLE_NAMES, &OTHER_NAMES, &CATEGORY_NAMES];
+    words[index + 1..].iter().all(|word| other_names.iter().all(|it| !it.contains(&&**word)))
+}
+
+/// Whether the last key of `path` has a part number name, and is no data as `SKU10042` is.
+pub(crate) fn has_part_number_key(path: &str) -> bool {
+    let key = path.rsplit_once('.').map_or(path, |(_, key)| key);
+    has_part_number_name(key) && !is_data_key(key)
+}
+
+fn is_data_key(key: &str) -> bool {
+    let digit_count = key.bytes().filter(u8::is_ascii_digit).count();
+    digit_count >= 4 || (digit_count > 0 && key.len() >= 6 && !key.contains(char::is_lowercase))
 }
 
 /// How surely the name `path` denotes a title. Lower is surer.
 fn rate_title_name(path: &str) -> Option<u8> {
     let owned_words = split_path_words(path);
-    let mut words: Vec<&str> = owned_words.iter().map(String::as_str).collect();
+    let mut words: Vec<&str> = owned_words.iter().map(CompactString::as_str).collect();
     // A language code, as in `title_de`.
     words.pop_if(|last| last.len() == 2 && *last != "id" && *last != "no" && owned_words.len() > 1);
     let is_title = |word: &str| TITLE_NAMES.contains(&word);
@@ -133,6 +155,7 @@ pub(crate) fn find_fallback_title(settings: &Settings) -> Option<&str> {
         HashSet::from_iter(settings.part_number_attributes.iter().map(String::as_str));
     let mut attributes = attributes.filter(|&attribute| {
         !iterate_parent_paths(attribute).chain([attribute]).any(|path| part_numbers.contains(path))
+            && !has_part_number_name(attribute)
     });
     let is_unnamed = attributes.clone().all(|it| it != "*" && rate_title_name(it).is_none());
     attributes.next().filter(|_| is_unnamed)
@@ -146,7 +169,7 @@ pub(crate) fn get_title_priority(
     fallback_title: Option<&str>,
     path: &str,
 ) -> Option<Option<u8>> {
-    if settings.is_part_number(path) {
+    if settings.is_part_number(path) || has_part_number_name(path) {
         return None;
     }
     let attribute = &settings.searchable_attributes[settings.get_searchable_rank(path)?];
@@ -154,7 +177,7 @@ pub(crate) fn get_title_priority(
         let is_fallback = || fallback_title == Some(attribute);
         return rate_title_name(attribute).or_else(|| is_fallback().then_some(2)).map(Some);
     }
-    let is_foreign = |word: &String| {
+    let is_foreign = |word: &CompactString| {
         let word = word.as_str();
         OTHER_NAMES.contains(&word)
             || CATEGORY_NAMES.contains(&word)
@@ -173,10 +196,6 @@ pub fn is_title_attribute(settings: &Settings, path: &str) -> bool {
 /// The name under which the text index stores the searchable `path`. An object that is keyed by
 /// part number would add a field for each document, so such keys share one.
 pub(crate) fn get_field_name<'a>(settings: &Settings, path: &'a str) -> Cow<'a, str> {
-    let is_data_key = |key: &str| {
-        let digit_count = key.bytes().filter(u8::is_ascii_digit).count();
-        digit_count >= 4 || (digit_count > 0 && key.len() >= 6 && !key.contains(char::is_lowercase))
-    };
     let parent = (path.match_indices('.'))
         .find(|(offset, _)| path[offset + 1..].split('.').next().is_some_and(is_data_key))
         .map(|(offset, _)| &path[..offset]);
@@ -213,16 +232,17 @@ pub struct AttributeRole {
     /// The result of [`super::classify_title_length`] for a title, and otherwise zero.
     pub title_length: u8,
     pub is_category: bool,
+    /// It is one of `partNumberAttributes`, or has the name of a part number.
     pub is_part_number: bool,
-    /// It is one of `partNumberAttributes`, or there are none and its name says that it could be.
-    pub names_parts: bool,
+    /// It is one of `partNumberAttributes`, whose values are never text.
+    pub is_declared: bool,
     pub is_localized: bool,
     pub allows_typos: bool,
 }
 
 impl AttributeRole {
     pub fn new(settings: &Settings, path: &str, title_length: u8) -> Self {
-        let (rank, is_part_number) =
+        let (rank, is_declared) =
             (settings.get_searchable_rank(path), settings.is_part_number(path));
         let mut exact_attributes = settings.typo_tolerance.disable_on_attributes.iter();
         Self {
@@ -234,10 +254,10 @@ impl AttributeRole {
             },
             title_length,
             is_category: title_length == 0 && is_category_attribute(path),
-            is_part_number,
-            names_parts: is_part_number || has_part_number_name(settings, path),
+            is_part_number: is_declared || has_part_number_name(path),
+            is_declared,
             is_localized: !settings.get_locales(path).is_empty(),
-            allows_typos: !is_part_number && !exact_attributes.any(|it| is_path_within(path, it)),
+            allows_typos: !is_declared && !exact_attributes.any(|it| is_path_within(path, it)),
         }
     }
 }

@@ -27,12 +27,13 @@ pub use attributes::{
     is_title_attribute,
 };
 pub(crate) use attributes::{
-    find_fallback_title, get_field_name, get_title_priority, has_part_number_name,
+    find_fallback_title, get_field_name, get_title_priority, has_part_number_key,
+    has_part_number_name,
 };
 pub use codes::{
-    CODE_END, CodeRules, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, canonicalize_code,
-    has_dotted_groups, is_code_token, is_code_truncated, is_named_code, pad_partial_key,
-    visit_code_keys, write_literal_head, write_spelling_hash,
+    CODE_END, CodePattern, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, WholeCodeTerm,
+    canonicalize_code, create_code, has_only_group_separators, is_code_character, is_code_token,
+    visit_codes,
 };
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};

@@ -5,10 +5,7 @@
 
 use twox_hash::XxHash3_64;
 
-use super::codes::{
-    CODE_END, CodeRules, MIN_PARTIAL_KEY_BYTES, is_code_token, write_hash, write_literal_head,
-    write_spelling_hash,
-};
+use super::codes::{CODE_END, encode_hash, is_code_token, may_be_text, visit_code_terms};
 use super::language::push_inflection_free;
 use super::markup::decode_entities;
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
@@ -18,7 +15,7 @@ pub(crate) const PAIR_SEPARATOR: char = ' ';
 /// A pair key holds this many bytes of each token.
 const MAX_PAIR_TOKEN_BYTES: usize = 32;
 /// A collision costs nothing unless the other title also matches the query.
-const TITLE_KEY_LENGTH: u32 = 6;
+const TITLE_KEY_LENGTH: usize = 6;
 /// The upper bounds of the classes of title lengths. Longer titles form one more class.
 const TITLE_LENGTH_LIMITS: [usize; 11] = [1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16];
 /// Words of a part number with fewer letters are searched only through its keys.
@@ -35,10 +32,9 @@ pub enum Namespace {
     Pairs,
     /// A hash of a whole title.
     Titles,
-    /// The key of a whole part number or code, [`CODE_END`], and for a part number its spelling.
-    /// Also its literal key, and the literal head of a part number that begins with zeros.
+    /// The [`super::WholeCodeTerm`] of a part number or code, and its code if that has leading zeros.
     Codes,
-    /// The partial keys of part numbers.
+    /// The suffixes of part numbers.
     PartialCodes,
 }
 
@@ -51,8 +47,11 @@ impl Namespace {
 pub enum ValueKind {
     Text,
     Title,
+    /// A value of `partNumberAttributes`.
     PartNumber,
-    /// A JSON number or boolean outside `partNumberAttributes`.
+    /// A value of another attribute with the name of a part number. It may also be text.
+    NamedPartNumber,
+    /// Any other JSON number or boolean.
     Scalar,
 }
 
@@ -141,7 +140,7 @@ pub fn write_title_key<'a>(words: impl Iterator<Item = &'a str>, key: &mut Strin
     words.for_each(|word| key.extend([word, " "]));
     let hash = XxHash3_64::oneshot(&key.as_bytes()[start..]);
     key.truncate(start);
-    write_hash(hash, TITLE_KEY_LENGTH, key);
+    key.extend(encode_hash(hash, TITLE_KEY_LENGTH));
 }
 
 /// Whether a pair outside a title is indexed: a number beside a unit, a letter code or a small
@@ -230,16 +229,22 @@ fn join_size_digits(tokens: &TokenList, index: usize) -> Option<(String, usize)>
 #[inline]
 pub(crate) fn visit_terms(
     (text, tokens): (&str, &TokenList),
-    (kind, languages, code_rules): (ValueKind, &[Language], CodeRules),
+    (kind, languages): (ValueKind, &[Language]),
     first_position: u32,
     key: &mut String,
     mut visit: impl FnMut(Namespace, &str, u32),
 ) -> u32 {
     let (mut position, mut previous) = (first_position, None);
+    let is_part_number = matches!(kind, ValueKind::PartNumber | ValueKind::NamedPartNumber);
+    let is_text =
+        !is_part_number || (kind == ValueKind::NamedPartNumber && may_be_text(text, tokens));
     for (index, token) in tokens.iter().enumerate() {
         position += if index == 0 { 0 } else { token.position_increment };
-        if kind == ValueKind::PartNumber {
-            if token.kind == TokenKind::Word && token.text.len() >= MIN_PART_NUMBER_WORD_BYTES {
+        if !is_text {
+            if token.kind == TokenKind::Word
+                && token.text.len() >= MIN_PART_NUMBER_WORD_BYTES
+                && !token.text.contains(char::is_numeric)
+            {
                 visit(Namespace::Words, token.text, position);
             }
             continue;
@@ -270,25 +275,9 @@ pub(crate) fn visit_terms(
         write_title_key(tokens.iter().map(|token| token.term), key);
         visit(Namespace::Titles, key, 0);
     }
-    if kind == ValueKind::PartNumber
-        && write_literal_head(tokens.iter().map(|token| token.text), MIN_PARTIAL_KEY_BYTES, key)
-    {
-        visit(Namespace::Codes, key, 0);
-    }
-    if kind != ValueKind::Scalar
-        && let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back())
-    {
-        code_rules.visit_all_keys(tokens, key, |key, _, is_whole, is_literal| {
-            if !is_whole {
-                return visit(Namespace::PartialCodes, key, 0);
-            } else if is_literal {
-                return visit(Namespace::Codes, key, 0);
-            }
-            key.push(CODE_END);
-            if kind == ValueKind::PartNumber {
-                write_spelling_hash(&text[first.start..last.end], key);
-            }
-            visit(Namespace::Codes, key, 0);
+    if kind != ValueKind::Scalar {
+        visit_code_terms((text, tokens), is_part_number, key, |namespace, term| {
+            visit(namespace, term, 0)
         });
     }
     position

@@ -6,9 +6,6 @@ use rand::prelude::*;
 use super::*;
 use crate::Settings;
 
-const PART_NUMBER_RULES: CodeRules =
-    CodeRules { is_part_number: true, has_part_number_name: false };
-
 /// Joins the tokens by a character for each gap: `+` none, `_` punctuation, a space, or `|` hard.
 fn render_tokens(tokenizer: &Tokenizer, text: &str) -> String {
     let mut tokens = TokenList::default();
@@ -112,17 +109,10 @@ fn tokens_of_any_text_are_ordered_ranges() {
                 offsets.is_sorted() && offsets.iter().all(|&it| text.is_char_boundary(it)),
                 "{text:?} {options:?}"
             );
-            for kind in [ValueKind::Title, ValueKind::PartNumber] {
+            for kind in [ValueKind::Title, ValueKind::PartNumber, ValueKind::NamedPartNumber] {
                 visit_terms(
                     (&text, &tokens),
-                    (
-                        kind,
-                        &languages,
-                        CodeRules {
-                            is_part_number: kind == ValueKind::PartNumber,
-                            ..PART_NUMBER_RULES
-                        },
-                    ),
+                    (kind, &languages),
                     0,
                     &mut String::new(),
                     |_, term, _| {
@@ -140,17 +130,15 @@ fn tokens_of_any_text_are_ordered_ranges() {
 #[test]
 fn part_number_keys_start_at_every_boundary() {
     let cases: [(_, &[_]); 4] = [
-        ("KLT.0412-30", &["klt41230", "41230"]),
+        ("KLT.0412-30", &["klt041230", "041230"]),
         ("284F6130", &["284f6130", "f6130", "6130"]),
-        ("0 986 004", &["986004", "986004", "004"]),
-        ("007", &["7"]),
+        ("0 986 004", &["0986004", "986004", "004"]),
+        ("1.25/07", &["12507", "2507"]),
     ];
     for (value, expected) in cases {
         let (mut tokens, mut keys) = (TokenList::default(), Vec::new());
         Tokenizer::default().tokenize(value, &mut tokens);
-        visit_code_keys(&tokens, PART_NUMBER_RULES, &mut String::new(), |key, _, _| {
-            keys.push(key.clone())
-        });
+        visit_codes(&tokens, true, &mut String::new(), |key, _| keys.push(key.to_owned()));
         assert_eq!(keys, expected);
     }
 }
@@ -159,8 +147,20 @@ fn part_number_keys_start_at_every_boundary() {
 fn long_part_number_has_a_bounded_number_of_keys() {
     let (mut tokens, mut key_count) = (TokenList::default(), 0);
     Tokenizer::default().tokenize(&"a1".repeat(10_000), &mut tokens);
-    visit_code_keys(&tokens, PART_NUMBER_RULES, &mut String::new(), |_, _, _| key_count += 1);
+    visit_codes(&tokens, true, &mut String::new(), |_, _| key_count += 1);
     assert_eq!((tokens.len(), key_count), (20_000, 4096));
+}
+
+#[test]
+fn the_last_meaningful_word_of_a_name_marks_a_part_number() {
+    let names =
+        "sku offers.sku oem_no modelNumber EAN13 crossReferences.bosch Référence prices.sku";
+    for name in names.split(' ') {
+        assert!(has_part_number_name(name), "{name}");
+    }
+    for name in "model numberOfDoors oemPrice oemBrand sku_name referenceType skull".split(' ') {
+        assert!(!has_part_number_name(name), "{name}");
+    }
 }
 
 #[test]

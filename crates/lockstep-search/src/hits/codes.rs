@@ -1,11 +1,13 @@
-//! Finds the part numbers and codes of a query in a value. They match the whole value or its end.
+//! Finds the part numbers and codes of a query in a value.
+
+use std::ops::Range;
 
 use lockstep_index::analysis::{
-    AttributeRole, CODE_END, CodeRules, MAX_WORD_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace,
-    TokenList, canonicalize_code, write_literal_head,
+    AttributeRole, CODE_END, CodePattern, Namespace, TokenList, canonicalize_code,
+    is_code_character, visit_codes,
 };
 
-use super::text_match::{TextMatch, is_match, measure_prefix};
+use super::text_match::{TextMatch, measure_prefix};
 use crate::query::{Alternative, Pattern, TermMask};
 
 pub(super) struct CodeMatcher<'a> {
@@ -15,7 +17,7 @@ pub(super) struct CodeMatcher<'a> {
 }
 
 impl CodeMatcher<'_> {
-    /// Outside `partNumberAttributes`, a code matches only from the start of a value.
+    /// Outside part number attributes, a code matches only from the start of a value.
     pub fn may_match(&self, role: AttributeRole, text: &str) -> bool {
         let first = text.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
         let first = first.filter(|_| self.is_text_plain && !role.is_part_number);
@@ -41,70 +43,68 @@ impl CodeMatcher<'_> {
         if !self.may_match(role, text) {
             return None;
         }
-        let mut best: Option<(&str, TermMask, usize, bool)> = None;
-        let codes = self.codes.iter().filter(|code| code.scope.contains(role));
-        let rules = CodeRules {
-            is_part_number: role.is_part_number,
-            has_part_number_name: role.names_parts,
-        };
-        rules.visit_all_keys(tokens, buffer, |key, token, is_whole, is_literal| {
-            key.extend((is_whole && !is_literal).then_some(CODE_END));
-            for code in codes.clone() {
-                if let Pattern::Term { namespace, text: term, is_prefix } = &code.pattern
-                    && is_whole == (*namespace == Namespace::Codes)
-                    && is_match(key, term, *is_prefix)
-                    && best.is_none_or(|(_, terms, ..)| {
-                        terms.count_ones() < code.coverage.terms.count_ones()
-                    })
+        let mut best: Option<(TermMask, usize, usize)> = None;
+        visit_codes(tokens, role.is_part_number, buffer, |code, start| {
+            for Alternative { pattern, scope, coverage, .. } in &self.codes {
+                if scope.contains(role)
+                    && best.is_none_or(|it| it.0.count_ones() < coverage.terms.count_ones())
+                    && let Some(length) = match_code(pattern, code, start == 0)
                 {
-                    best = Some((
-                        term.trim_end_matches(CODE_END),
-                        code.coverage.terms,
-                        token,
-                        is_literal,
-                    ));
+                    best = Some((coverage.terms, start, start + length));
                 }
             }
         });
-        let has_head = role.is_part_number
-            && write_literal_head(
-                tokens.iter().map(|token| token.text),
-                MIN_PARTIAL_KEY_BYTES,
-                buffer,
-            );
-        let find_head = || {
-            codes.clone().filter(|_| has_head).find_map(|code| match &code.pattern {
-                Pattern::Term { text: head, .. } if buffer.starts_with(&**head) => {
-                    Some((head.len(), code.coverage.terms))
-                }
-                _ => None,
-            })
-        };
-        if best.is_none()
-            && let Some((length, query_positions)) = find_head()
-        {
-            let is_complete = |prefix: &str| {
-                prefix.matches(char::is_alphanumeric).map(str::len).sum::<usize>() >= length
-            };
-            return Some(TextMatch {
-                start: 0,
-                end: measure_prefix(text, buffer, is_complete),
-                query_positions,
-            });
-        }
-        let (key, query_positions, token, is_literal) = best?;
-        let (start, mut canonical) = (tokens.get(token)?.start, String::new());
-        let length = measure_prefix(&text[start..], buffer, |prefix| {
-            if prefix.ends_with(char::is_alphanumeric) {
-                canonical.clear();
-                if is_literal {
-                    write_literal_head([prefix].into_iter(), usize::MAX, &mut canonical);
-                } else {
-                    canonicalize_code([prefix].into_iter(), &mut canonical);
-                }
-            }
-            canonical.ends_with(key) || prefix.len() > MAX_WORD_BYTES
-        });
-        Some(TextMatch { start, end: start + length, query_positions })
+        let (query_positions, start, end) = best?;
+        let (start, end) = locate_code_range(text, tokens, start..end, buffer)?;
+        Some(TextMatch { start, end, query_positions })
     }
+}
+
+/// Returns how many bytes of `code` match `pattern`. `code` is of a whole value, or else a suffix.
+fn match_code(pattern: &Pattern, code: &str, is_whole: bool) -> Option<usize> {
+    match pattern {
+        Pattern::Term { namespace, text, is_prefix }
+            if is_whole == (*namespace == Namespace::Codes) =>
+        {
+            match text.split_once(CODE_END) {
+                Some((canonical, _)) => {
+                    (canonicalize_code(code) == canonical).then_some(code.len())
+                }
+                None => {
+                    CodePattern { code: text.as_bytes(), is_prefix: *is_prefix }.match_code(code)
+                }
+            }
+        }
+        _ => None,
+    }
+}
+
+/// Returns the offsets in `text` of the characters that form the bytes `range` of its code.
+fn locate_code_range(
+    text: &str,
+    tokens: &TokenList,
+    range: Range<usize>,
+    buffer: &mut String,
+) -> Option<(usize, usize)> {
+    let measure_code = |word: &str| word.matches(is_code_character).map(str::len).sum::<usize>();
+    let (mut start, mut token_end) = (0, 0);
+    for token in tokens.iter() {
+        let token_start = token_end;
+        token_end += measure_code(token.text);
+        let mut locate_offset = |offset: usize| {
+            let is_complete = |prefix: &str| token_start + measure_code(prefix) >= offset;
+            token.start + measure_prefix(&text[token.start..token.end], buffer, is_complete)
+        };
+        if range.start == token_start {
+            start = token.start;
+        } else if (token_start..token_end).contains(&range.start) {
+            start = locate_offset(range.start);
+            start += text[start..token.end].find(char::is_alphanumeric).unwrap_or(0);
+        }
+        if range.end <= token_end {
+            let end = if range.end == token_end { token.end } else { locate_offset(range.end) };
+            return (start < end).then_some((start, end));
+        }
+    }
+    None
 }

@@ -64,6 +64,7 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
     builder.add_last_stop_word();
     builder.add_title();
     add_code_spans(text, &mut builder.query);
+    builder.query.alternatives.sort_by_key(|alternative| alternative.coverage.neighbors != 0);
     let is_degraded = builder.budget.is_exhausted || text.tokens.has_truncated_token();
     Query { is_degraded, ..builder.query }
 }
@@ -74,7 +75,7 @@ impl Builder<'_> {
     }
 
     fn add_phrase(&mut self, coverage: Coverage, kind: MatchKind, phrase: Phrase) {
-        add_quoted_part_number(self.text, &phrase, coverage, &mut self.query);
+        add_quoted_part_number(&phrase, coverage, &mut self.query);
         self.query.add_phrase(coverage, (kind, Scope::All), phrase);
     }
 

@@ -69,8 +69,12 @@ pub enum MatchKind {
     TwoTypos,
     /// A whole part number in the spelling of the query.
     Code,
-    /// A whole part number or code in any spelling.
+    /// A whole part number or code with other separators.
     RespelledCode,
+    /// The same with other leading zeros.
+    PaddedCode,
+    /// Either of these, for a query that is more likely a size, such as `5/16-18`.
+    RespelledSize,
     CodePrefix,
     /// The end of a part number.
     PartialCode,
@@ -83,7 +87,7 @@ pub enum MatchKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     All,
-    /// See [`AttributeRole::names_parts`].
+    /// See [`AttributeRole::is_part_number`].
     PartNumbers,
     /// The complement of [`Self::PartNumbers`].
     OtherAttributes,
@@ -98,11 +102,11 @@ impl Scope {
     pub fn contains(self, role: AttributeRole) -> bool {
         match self {
             Self::All => true,
-            Self::PartNumbers => role.names_parts,
-            Self::OtherAttributes => !role.names_parts,
-            Self::ExceptPartNumbers => !role.is_part_number,
+            Self::PartNumbers => role.is_part_number,
+            Self::OtherAttributes => !role.is_part_number,
+            Self::ExceptPartNumbers => !role.is_declared,
             Self::TypoTolerant => role.allows_typos,
-            Self::Localized => role.is_localized && !role.is_part_number,
+            Self::Localized => role.is_localized && !role.is_declared,
         }
     }
 }
@@ -120,8 +124,8 @@ pub struct Coverage {
     pub negation_part: (u16, u16),
     /// The key lacks the end of a long part number, so a match may be another part.
     pub is_truncated: bool,
-    /// Terms beside a short part number that could be groups of a longer one. The match counts only
-    /// in a document that has them as words.
+    /// Terms beside a short or partial number that could be groups of a longer one. The match counts
+    /// only in a document that has them as words.
     pub neighbors: TermMask,
     /// The match counts only in a document that has [`Query::stop_word_phrase`].
     pub needs_stop_words: bool,
@@ -186,6 +190,8 @@ pub struct Query {
     pub optional_terms: TermMask,
     /// Consecutive tokens that include a stop word, such as those of `12345-A`, or none.
     pub stop_word_phrase: Vec<String>,
+    /// The query is one complete part number.
+    pub is_part_number: bool,
     /// Words were left out because of a limit.
     pub is_degraded: bool,
 }
@@ -267,9 +273,15 @@ impl<'a> QueryText<'a> {
     }
 
     /// The reading as one complete part number, if the text can be one. It applies if a document has
-    /// a match of kind [`MatchKind::RespelledCode`].
+    /// a match of its first alternative.
     pub fn build_part_number_query(&self) -> Option<Query> {
         codes::build_part_number_query(self)
+    }
+
+    /// Whether spaces separate a long word from the rest, as in `Bosch 0986494524`. Another attribute
+    /// than the part number may have it.
+    pub fn has_separate_word(&self) -> bool {
+        codes::has_separate_word(self)
     }
 
     fn allows_prefix(&self) -> bool {

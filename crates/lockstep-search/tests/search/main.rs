@@ -14,6 +14,7 @@ mod harness;
 mod last_timestamps;
 mod nested_numbers;
 mod parameters;
+mod part_number_typing;
 mod part_numbers;
 mod query_limits;
 mod query_rules;

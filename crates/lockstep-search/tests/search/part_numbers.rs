@@ -136,16 +136,112 @@ fn a_short_number_matches_beside_a_short_word_of_its_document() {
 }
 
 #[test]
-fn brands_and_sizes_are_no_part_numbers_under_default_settings() {
+fn a_complete_number_with_a_brand_also_returns_the_part_of_that_brand() {
     let documents = json!([
-        {"id": 1, "name": "Nut 5/16-18", "brand": "Bosch", "mpn": "0986494524"},
-        {"id": 2, "name": "Tap 5/16 x 18", "crossReferences": ["BOSCH 0986494524"]},
-        {"id": 3, "name": "Air freshener", "sku": "51618"},
+        {"id": 1, "name": "Pad", "brand": "Bosch", "mpn": "0986494524"},
+        {"id": 2, "name": "Pad", "crossReferences": ["BOSCH 0986494524"]},
+        {"id": 3, "name": "Pad", "brand": "Febi", "mpn": "0986494524"},
     ]);
     let engine = TestEngine::with_index(json!({}), documents);
-    for query in ["Bosch 0986494524", "5/16-18"] {
-        assert_eq!(engine.search_ids(json!({"q": query})), [1, 2], "{query}");
+    assert_eq!(engine.search_ids(json!({"q": "Bosch 0986494524"})), [2, 1]);
+}
+
+#[test]
+fn a_size_matches_a_part_number_in_another_spelling_only_after_titles() {
+    let documents = json!([
+        {"id": 1, "name": "Air freshener", "sku": "51618"},
+        {"id": 2, "name": "Nut 5/16-18", "sku": 12},
+        {"id": 3, "name": "Tap 5/16 x 18", "sku": "T-516"},
+        {"id": 4, "name": "Nut", "sku": "125-7"},
+        {"id": 5, "name": "Shim", "sku": "3/8"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for (query, expected) in [
+        ("5/16-18", &[2, 3, 1][..]),
+        ("1/2", &[]),
+        ("1.2", &[]),
+        ("nut 1.25", &[]),
+        ("\"1/2\"", &[]),
+        ("1.25", &[4]),
+        ("3/8", &[5]),
+    ] {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
     }
+}
+
+#[test]
+fn text_and_lists_in_an_attribute_with_a_part_number_name_match_as_words() {
+    let documents = json!([
+        {"id": 1, "name": "Pad", "oemDescription": "Ceramic compound for the 2015 Civic, 10 mm"},
+        {"id": 2, "name": "Rotor", "oem": "1K0615301 1K0615302"},
+        {"id": 3, "name": "Hose", "oem": "VW", "sku": "RADIATOR-77"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for (query, id) in [
+        ("2015 cermaic", 1),
+        ("10mm pad", 1),
+        ("1K0615301 rotor", 2),
+        ("1k0 615 302", 2),
+        ("vw hose", 3),
+        ("raditor", 3),
+    ] {
+        let ids = engine.search_ids(json!({"q": query, "matchingStrategy": "all"}));
+        assert_eq!(ids, [id], "{query}");
+    }
+}
+
+#[test]
+fn a_json_number_is_a_part_number_before_and_after_a_change() {
+    let documents = json!([
+        {"id": 1, "ean": 36000291452_u64},
+        {"id": 2, "sku": 4711, "price": 4712},
+        {"id": 3, "offers": [{"sku": 815, "price": 5}]},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    let assert_hits = |cases: &[(&str, &[u64])]| {
+        for (query, expected) in cases {
+            assert_eq!(engine.search_ids(json!({"q": query})), *expected, "{query}");
+        }
+    };
+    assert_hits(&[("036000291452", &[1]), ("47-11", &[2]), ("0815", &[3]), ("04712", &[])]);
+    let change = json!([{"id": 2, "sku": 4713}, {"id": 3, "offers": [{"sku": 816, "price": 5}]}]);
+    let method = lockstep_types::WriteMethod::Update;
+    engine.write_documents(crate::client::INDEX_UID, method, change.to_string());
+    assert_hits(&[("4711", &[]), ("47-13", &[2]), ("815", &[]), ("0816", &[3])]);
+}
+
+#[test]
+fn a_complete_number_ranks_first_in_any_attribute() {
+    for [longer, number] in [["A88XM-E35", "A88XM-E"], ["DVPFX820W", "DVPFX820"]] {
+        let documents = json!([{"id": 1, "name": "Board", "model": longer}, {"id": 2, "name": "Board", "model": number}]);
+        let engine = TestEngine::with_index(json!({}), documents);
+        assert_eq!(engine.search_ids(json!({"q": number})), [2, 1], "{number}");
+    }
+}
+
+#[test]
+fn the_start_of_a_number_precedes_a_match_of_its_groups_in_several_attributes() {
+    let documents = json!([
+        {"id": 1, "sku": "HVLM-XX-410", "name": "Clamp KD"},
+        {"id": 2, "sku": "HVLM-KD-120", "name": "Hose"},
+    ]);
+    let engine =
+        TestEngine::with_index(json!({"searchableAttributes": ["sku", "name"]}), documents);
+    assert_eq!(engine.search_ids(json!({"q": "HVLM-KD"})), [2, 1]);
+}
+
+#[test]
+fn a_complete_number_in_any_spelling_wins_a_federation() {
+    let engine = TestEngine::open(None);
+    engine.add_index("south", json!({}), json!([{"id": 1, "title": "Thermostat C682 for Volvo XC90"}, {"id": 2, "title": "C682 ZC90 kit"}]));
+    engine.add_index(
+        "north",
+        json!({}),
+        json!([{"id": 3, "title": "Sensor", "mpn": "C0682ZC-90"}]),
+    );
+    let queries = ["south", "north"].map(|uid| json!({"indexUid": uid, "q": "c682zc90"}));
+    let response = engine.run_multi_search(json!({"federation": {}, "queries": queries})).unwrap();
+    assert_eq!(crate::client::get_ids(&response["hits"])[..2], [3, 2]);
 }
 
 #[test]
@@ -232,12 +328,24 @@ fn dotted_groups_match_other_separators_but_sizes_do_not() {
     }
 }
 
-/// A known issue: see `journal/bug-dotted-number-outside-part-number-attributes.md`.
+/// `AB-777.12` and `AB77712` are one part, and `RS-12.5` and `RS125` two, but the pairs have one form.
 #[test]
-#[should_panic(expected = "the joined spelling is not found")]
-fn a_number_with_the_form_of_a_size_matches_any_spelling_in_any_attribute() {
-    let engine = TestEngine::with_index(json!({}), json!([{"id": 1, "model": "AB-777.12"}]));
-    assert_eq!(engine.search_ids(json!({"q": "AB77712"})), [1], "the joined spelling is not found");
+fn a_value_with_the_form_of_a_size_matches_other_spellings_only_as_a_part_number() {
+    let documents = json!([{"id": 1, "model": "AB-777.12"}, {"id": 2, "model": "RS-12.5"}]);
+    for (attributes, expected) in [(json!([]), [&[][..], &[]]), (json!(["model"]), [&[1], &[2]])] {
+        let engine =
+            TestEngine::with_index(json!({"partNumberAttributes": attributes}), documents.clone());
+        let search = |query| engine.search_ids(json!({"q": query}));
+        assert_eq!(["AB-777.12", "RS-12.5"].map(search), [[1], [2]]);
+        assert_eq!(["AB77712", "RS125"].map(search), expected);
+    }
+}
+
+#[test]
+fn a_number_with_many_groups_matches_any_spelling_in_any_attribute() {
+    let engine =
+        TestEngine::with_index(json!({}), json!([{"id": 1, "model": "6ES7 214 1AG40 0XB0"}]));
+    assert_eq!(engine.search_ids(json!({"q": "6ES72141AG400XB0"})), [1]);
 }
 
 #[test]
@@ -268,22 +376,20 @@ fn zeros_match_no_other_digit() {
     }
 }
 
-/// A known issue: see `journal/bug-zeros-match-other-digits.md`.
 #[test]
-#[should_panic(expected = "45022-S5A-J00")]
 fn a_run_of_zeros_distinguishes_complete_numbers() {
     check_queries(json!({}), &["45022-S5A-J"], &[("45022-S5A-J00", &[])]);
 }
 
 #[test]
 fn each_prefix_with_zeros_matches_and_is_highlighted() {
-    for (settings, min_length) in [(json!({}), 9), (json!({"partNumberAttributes": ["sku"]}), 3)] {
+    for settings in [json!({}), json!({"partNumberAttributes": ["sku"]})] {
         for number in ["45022-S5A-J001", "17220-R0A-B12", "0 986 004 500", "A 000 420 12 20"] {
             let engine =
                 TestEngine::with_index(settings.clone(), json!([{"id": 1, "sku": number}]));
             for end in (1..number.len()).filter(|&end| !number[..end].ends_with(['-', ' '])) {
                 let query = number[..end].replace(['-', ' '], "");
-                if query.len() >= min_length {
+                if query.len() >= 3 {
                     let response = engine
                         .run_search(json!({"q": query, "attributesToHighlight": ["sku"]}))
                         .unwrap();
@@ -324,15 +430,13 @@ fn a_number_with_zeros_or_dots_matches_under_default_settings() {
     ]);
     let engine = TestEngine::with_index(json!({}), documents);
     for (query, expected) in
-        [("NGK r00941", &[701][..]), ("XK r00941", &[]), ("OC.205.1", &[702]), ("M8x1.25", &[])]
+        [("NGK r00941", &[701][..]), ("XK r00941", &[]), ("OC.205.1", &[702]), ("M8x1.25", &[703])]
     {
         assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
     }
 }
 
-/// A known issue: see `journal/bug-short-number-under-default-settings.md`.
 #[test]
-#[should_panic(expected = "OC 205.1")]
 fn a_query_with_the_form_of_a_size_matches_a_part_number_under_default_settings() {
     check_queries(json!({}), &["OC 205/1"], &[("OC 205.1", &["OC 205/1"])]);
 }

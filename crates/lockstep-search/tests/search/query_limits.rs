@@ -63,7 +63,6 @@ fn a_negated_phrase_with_a_hard_separator_removes_only_its_matches() {
 }
 
 #[test]
-#[should_panic(expected = "a part number matches from a letter/digit boundary")]
 fn the_end_of_a_part_number_matches_with_a_non_separator() {
     let engine = TestEngine::with_index(
         json!({"nonSeparatorTokens": ["-"], "partNumberAttributes": ["sku"]}),

@@ -70,7 +70,9 @@ fn exact_spelling_of_a_part_number_ranks_first() {
     let engine = index_part_numbers(&spellings);
     for (id, query) in (0..).zip(spellings).skip(1) {
         let ids = engine.search_ids(json!({"q": query}));
-        assert_eq!((ids[0], ids[spellings.len() - 1]), (id, 0), "{query}");
+        // Other zeros follow other separators. The start of a longer number needs the query's zeros.
+        let expected_end: &[u64] = if query == "AB 01234" { &[5] } else { &[4, 0] };
+        assert_eq!((ids[0], &ids[4..]), (id, expected_end), "{query}");
     }
 }
 
@@ -398,7 +400,7 @@ fn a_mention_of_a_number_needs_its_stop_words_in_a_searched_attribute() {
 
 #[test]
 fn too_many_candidates_for_a_stop_word_degrade_only_a_part_number_query() {
-    let documents = (2001..=3000).map(|id| json!({"id": id, "name": "Seal for 12345-A pumps"}));
+    let documents = (2001..=3001).map(|id| json!({"id": id, "name": "Seal for 12345-A pumps"}));
     let engine = TestEngine::with_index(json!({"stopWords": ["a"]}), documents.collect());
     let part = json!([{"id": 1, "sku": "12345-A"}]).to_string();
     engine.write_documents(crate::client::INDEX_UID, lockstep_types::WriteMethod::Replace, part);

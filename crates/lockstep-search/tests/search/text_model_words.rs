@@ -61,23 +61,41 @@ pub fn count_typos(query: &str, word: &str, is_prefix: bool) -> u64 {
     ends.iter().min().unwrap() + u64::from(query[0] != word[0])
 }
 
-pub fn strip_leading_zeros(text: &str) -> String {
-    let runs =
-        text.as_bytes().chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
-    runs.map(|run| str::from_utf8(run).unwrap().trim_start_matches('0')).collect()
+/// A run of only zeros stays `0`.
+pub fn strip_leading_zeros(code: &str) -> String {
+    let strip_run = |run: &String| match run.trim_start_matches('0') {
+        "" => "0".to_owned(),
+        digits => digits.to_owned(),
+    };
+    split_tokens(code).iter().map(strip_run).collect()
 }
 
-/// If the zeros of the unfinished code `text` count, returns the spellings with which a match starts.
-pub fn list_literal_prefixes(text: &str) -> Vec<String> {
-    let (runs, key) = (split_tokens(text), strip_leading_zeros(text));
-    match runs.split_last() {
-        _ if text.len() < 3 || key == text => Vec::new(),
-        _ if key.len() < 3 || runs.iter().any(|run| strip_leading_zeros(run).is_empty()) => {
-            vec![text.to_owned()]
-        }
-        Some((last, others)) if last.starts_with('0') => {
-            ["", "0", "00", "000"].map(|zeros| others.concat() + zeros + last).into()
-        }
-        _ => Vec::new(),
-    }
+/// Lists what is left of `code` after any of its leading zeros are dropped.
+pub fn list_zero_variants(code: &str) -> Vec<String> {
+    let list_run_variants = |run: String| {
+        let zero_count = run.len() - strip_leading_zeros(&run).len();
+        (0..=zero_count).map(|count| run[count..].to_owned()).collect_vec()
+    };
+    let runs = split_tokens(code).into_iter().map(list_run_variants);
+    runs.multi_cartesian_product().map(|runs| runs.concat()).collect()
+}
+
+/// Whether a value outside part number attributes looks like a part number.
+pub fn is_code_value(text: &str, tokens: &[String]) -> bool {
+    let digit_count = text.matches(char::is_numeric).count();
+    let has_code_form = (digit_count > 0 && !text.contains(' '))
+        || (digit_count >= 3 && tokens.iter().all(|it| is_code_token(it)));
+    has_code_form && tokens.concat().len() < 32 && is_long_code(&tokens.concat())
+}
+
+pub fn is_long_code(code: &str) -> bool {
+    strip_leading_zeros(code).len() >= 5
+}
+
+/// Whether a value of an attribute with a part number name is also indexed as text.
+pub fn may_be_text(text: &str) -> bool {
+    let has_digit = |text: &str| text.contains(char::is_numeric);
+    !has_digit(text)
+        || text.split(' ').filter(|piece| piece.len() >= 5).count() > 1
+        || text.split(' ').filter(|piece| piece.len() >= 3 && !has_digit(piece)).count() > 1
 }

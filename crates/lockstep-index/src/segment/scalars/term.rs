@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::analysis::{ANY_KEY_SUFFIX, get_field_name};
+use crate::analysis::{ANY_KEY_SUFFIX, get_field_name, has_part_number_key};
 use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterate_members};
 
 /// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
@@ -83,6 +83,12 @@ fn encode_json(value: &str) -> Option<u64> {
     }
 }
 
+/// Returns the term of a member of a nested object. A part number is in the text section instead.
+#[inline]
+fn encode_member(field: RawField<'_>) -> Option<u64> {
+    encode_json(field.value).filter(|_| !has_part_number_key(&field.name()))
+}
+
 /// Whether the attribute at `path` probably holds prices or stock levels, judging by its name.
 #[inline]
 fn has_volatile_name(path: &str) -> bool {
@@ -104,7 +110,7 @@ fn visit_nested_values<'a>(json: &'a str, visit: &mut impl FnMut(RawField<'a>)) 
             visit(RawField { key, value: "{" });
             visit_nested_values(value, visit);
             visit(RawField { key, value: "}" });
-        } else if value != "null" && field.and_then(|_| encode_json(value)).is_none() {
+        } else if value != "null" && field.and_then(encode_member).is_none() {
             visit(RawField { key, value });
         }
     }
@@ -120,7 +126,7 @@ fn visit_nested_terms(json: &str, path: &mut String, visit: &mut impl FnMut(&str
         let value = field.map_or(member, |field| field.value);
         if value.starts_with(['{', '[']) {
             visit_nested_terms(value, path, visit);
-        } else if let Some(term) = field.and_then(|_| encode_json(value)) {
+        } else if let Some(term) = field.and_then(encode_member) {
             visit(path, term);
         }
         path.truncate(parent_length);
@@ -150,6 +156,7 @@ impl<'a> ScalarRules<'a> {
     fn covers_attribute(&self, name: &str) -> bool {
         name != self.primary_key
             && !self.settings.is_part_number(name)
+            && !has_part_number_key(name)
             && self.settings.version_attribute.as_deref() != Some(name)
     }
 
@@ -218,7 +225,11 @@ impl<'a> ScalarRules<'a> {
         match field.element {
             _ if field.in_array => false,
             None => has_term() && self.covers_attribute(field.path),
-            Some(_) => self.covers_nested_values(field.path) && has_term(),
+            Some(_) => {
+                self.covers_nested_values(field.path)
+                    && has_term()
+                    && !has_part_number_key(field.path)
+            }
         }
     }
 }

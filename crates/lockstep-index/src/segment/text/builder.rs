@@ -6,9 +6,9 @@ use foldhash::HashMap;
 use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
-    ANY_KEY_SUFFIX, CodeRules, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer,
-    ValueKind, classify_title_length, count_title_words, create_path_suffix_term,
-    find_fallback_title, get_field_name, get_title_priority, has_part_number_name, visit_terms,
+    ANY_KEY_SUFFIX, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer, ValueKind,
+    classify_title_length, count_title_words, create_path_suffix_term, find_fallback_title,
+    get_field_name, get_title_priority, has_part_number_name, visit_terms,
 };
 use crate::{FlatField, FlatValue, IndexView, Settings};
 
@@ -18,7 +18,8 @@ const MIN_TITLE_WORD_BYTES: usize = 3;
 /// A searchable attribute.
 struct Attribute {
     name: String,
-    code_rules: CodeRules,
+    /// The kind of its values, if they are part numbers.
+    part_number_kind: Option<ValueKind>,
     /// See [`get_title_priority`].
     title_priority: Option<Option<u8>>,
     languages: Vec<Language>,
@@ -31,18 +32,14 @@ struct Attribute {
 impl Attribute {
     /// Returns what [`visit_terms`] needs to know about a value of this attribute.
     #[inline]
-    fn get_term_rules(
-        &self,
-        is_string: bool,
-        is_title: bool,
-    ) -> (ValueKind, &[Language], CodeRules) {
-        let kind = match (self.code_rules.is_part_number, is_string, is_title) {
-            (true, ..) => ValueKind::PartNumber,
-            (_, false, _) => ValueKind::Scalar,
-            (.., false) => ValueKind::Text,
-            _ => ValueKind::Title,
+    fn get_term_rules(&self, value: FlatValue<'_>, is_title: bool) -> (ValueKind, &[Language]) {
+        let kind = match (self.part_number_kind, value) {
+            (Some(kind), FlatValue::String(_) | FlatValue::Number(_)) => kind,
+            (None, FlatValue::String(_)) if is_title => ValueKind::Title,
+            (None, FlatValue::String(_)) => ValueKind::Text,
+            _ => ValueKind::Scalar,
         };
-        (kind, &self.languages, self.code_rules)
+        (kind, &self.languages)
     }
 }
 
@@ -54,13 +51,12 @@ pub struct ValueTerm {
     pub position: u32,
 }
 
-/// Returns the text that is tokenized for `value`, and whether that is a string.
+/// Returns the text that is tokenized for `value`.
 #[inline]
-fn get_value_text(value: FlatValue<'_>) -> Option<(&str, bool)> {
+fn get_value_text(value: FlatValue<'_>) -> Option<&str> {
     match value {
-        FlatValue::String(text) => Some((text, true)),
-        FlatValue::Number(text) => Some((text, false)),
-        FlatValue::Bool(value) => Some((if value { "true" } else { "false" }, false)),
+        FlatValue::String(text) | FlatValue::Number(text) => Some(text),
+        FlatValue::Bool(value) => Some(if value { "true" } else { "false" }),
         FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => None,
     }
 }
@@ -110,13 +106,11 @@ impl<'a> TextBuilder<'a> {
     /// positions of the words ascend.
     pub fn list_terms(&mut self, value: &FlatField<'_>) -> Vec<ValueTerm> {
         let mut terms = Vec::new();
-        if let Some((index, (text, is_string))) =
-            self.find_attribute(value).zip(get_value_text(value.value))
-        {
+        if let Some((index, text)) = self.find_attribute(value).zip(get_value_text(value.value)) {
             self.tokenizer.tokenize(text, &mut self.tokens);
             visit_terms(
                 (text, &self.tokens),
-                self.attributes[index].get_term_rules(is_string, true),
+                self.attributes[index].get_term_rules(value.value, true),
                 0,
                 &mut self.key,
                 |namespace, text, position| {
@@ -139,10 +133,10 @@ impl<'a> TextBuilder<'a> {
         // The first title gives its length to the others, such as its translations.
         let mut first_title: Option<(usize, u8)> = None;
         for value in values {
-            let Some((text, is_string)) = get_value_text(value.value) else { continue };
+            let Some(text) = get_value_text(value.value) else { continue };
             let Some(index) = self.find_attribute(&value) else { continue };
             self.tokenizer.tokenize(text, &mut self.tokens);
-            let is_title = is_string
+            let is_title = matches!(value.value, FlatValue::String(_))
                 && self.attributes[index].title_priority == Some(title_priority)
                 && (title_priority.is_some()
                     || first_title
@@ -154,7 +148,7 @@ impl<'a> TextBuilder<'a> {
                 }
                 false => 0,
             };
-            let field = self.add_tokens(text, is_string, index, title_length);
+            let field = self.add_tokens(text, value.value, index, title_length);
             if self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
                 && let Some(term) = create_path_suffix_term(value.path)
             {
@@ -206,9 +200,9 @@ impl<'a> TextBuilder<'a> {
         }
         self.attribute_indexes.insert(name.to_string(), self.attributes.len());
         self.attributes.push(Attribute {
-            code_rules: CodeRules {
-                is_part_number: settings.is_part_number(&name),
-                has_part_number_name: has_part_number_name(settings, &name),
+            part_number_kind: match settings.is_part_number(&name) {
+                true => Some(ValueKind::PartNumber),
+                false => has_part_number_name(&name).then_some(ValueKind::NamedPartNumber),
             },
             title_priority: get_title_priority(settings, self.fallback_title, &name),
             languages: Language::from_locales(settings.get_locales(&name)),
@@ -224,7 +218,7 @@ impl<'a> TextBuilder<'a> {
     fn add_tokens(
         &mut self,
         text: &str,
-        is_string: bool,
+        value: FlatValue<'_>,
         attribute: usize,
         title_length: u8,
     ) -> u32 {
@@ -248,7 +242,7 @@ impl<'a> TextBuilder<'a> {
         };
         let last_position = visit_terms(
             (text, &self.tokens),
-            attribute.get_term_rules(is_string, title_length > 0),
+            attribute.get_term_rules(value, title_length > 0),
             first_position,
             &mut self.key,
             |namespace, term, position| {

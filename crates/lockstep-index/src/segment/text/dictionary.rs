@@ -136,7 +136,7 @@ pub(super) struct Branch<'a> {
     /// The children's fields and at least 4 more bytes: the section's footer follows every shard.
     children: &'a [u8],
     field_widths: [usize; 3],
-    range: PostingsRange,
+    pub range: PostingsRange,
     pointer: u32,
 }
 

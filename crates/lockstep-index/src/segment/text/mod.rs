@@ -22,6 +22,7 @@
 mod builder;
 mod cache;
 mod cached_lookups;
+mod code_search;
 mod dictionary;
 mod document_set;
 mod field_groups;
@@ -48,7 +49,7 @@ mod typos;
 mod word_filter;
 
 pub use builder::{TextBuilder, ValueTerm};
-
+pub use code_search::find_code_terms;
 pub use document_set::DocumentSetBuilder;
 pub use lockstep_codec::bitsets::append_set_bits;
 use lockstep_codec::encoding;

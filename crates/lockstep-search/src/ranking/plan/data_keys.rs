@@ -6,7 +6,7 @@
 //! degraded.
 
 use croaring::Bitmap;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, Namespace, create_path_suffix_term};
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, CodePattern, Namespace, create_path_suffix_term};
 use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
 use lockstep_index::{FlatField, Flattener};
 
@@ -163,7 +163,13 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
         match &self.alternative.pattern {
             Pattern::Term { namespace, text, is_prefix } => terms.iter().any(|term| {
                 term.namespace == *namespace
-                    && term.text.strip_prefix(&**text).is_some_and(|it| *is_prefix || it.is_empty())
+                    && match CodePattern::from_term(*namespace, text, *is_prefix) {
+                        Some(pattern) => pattern.match_code(&term.text).is_some(),
+                        None => term
+                            .text
+                            .strip_prefix(&**text)
+                            .is_some_and(|it| *is_prefix || it.is_empty()),
+                    }
             }),
             Pattern::Phrase(phrase) => words.iter().any(|first| {
                 phrase.words.iter().all(|(text, offset)| has_word(text, first.position + offset))

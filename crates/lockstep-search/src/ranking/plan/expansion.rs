@@ -1,7 +1,8 @@
 //! Looks up the alternatives of a query in every segment.
 
-use lockstep_index::analysis::Namespace;
-use lockstep_index::text::{TermKey, TermRange, TypoAutomaton, find_all_terms};
+use itertools::Itertools;
+use lockstep_index::analysis::{CodePattern, Namespace};
+use lockstep_index::text::{TermKey, TermRange, TypoAutomaton, find_all_terms, find_code_terms};
 use smallvec::SmallVec;
 
 use super::data_keys::expand_in_data_keys;
@@ -15,6 +16,21 @@ pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
     expand_in_data_keys(alternatives, sets);
 }
 
+/// Like [`expand_alternatives`], but skips those whose [`crate::query::Coverage::neighbors`] occur nowhere.
+/// The alternatives with neighbors are the last.
+pub(super) fn expand_with_neighbors(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
+    let (independent, dependent) =
+        alternatives.split_at(alternatives.partition_point(|it| it.coverage.neighbors == 0));
+    expand_alternatives(independent, sets);
+    let sources = sets.iter().flat_map(|set| &set.sources).map(|source| source.coverage.terms);
+    let found_terms = sources.filter(|it| it.is_power_of_two()).fold(0, |all, terms| all | terms);
+    let dependent = dependent.iter().filter(|it| it.coverage.neighbors & !found_terms == 0);
+    let dependent = dependent.cloned().collect_vec();
+    if !dependent.is_empty() {
+        expand_alternatives(&dependent, sets);
+    }
+}
+
 /// Adds the sources in the fields of [`SourceSet::roles`], and with `includes_scalars` those outside
 /// the text section. All dictionary lookups run together, so that their cache misses overlap.
 pub(super) fn expand_in_searched_fields(
@@ -23,10 +39,14 @@ pub(super) fn expand_in_searched_fields(
     includes_scalars: bool,
 ) {
     let mut keys = Vec::with_capacity(alternatives.len() + 4);
-    for alternative in alternatives {
+    let mut patterns = SmallVec::<[_; 4]>::new();
+    for (index, alternative) in alternatives.iter().enumerate() {
         match &alternative.pattern {
             Pattern::Term { namespace, text, is_prefix } => {
-                keys.push(TermKey::new(*namespace, text, *is_prefix))
+                match CodePattern::from_term(*namespace, text, *is_prefix) {
+                    Some(pattern) => patterns.push((index, *namespace, pattern)),
+                    None => keys.push(TermKey::new(*namespace, text, *is_prefix)),
+                }
             }
             Pattern::Phrase(phrase) => keys.extend(phrase.words.iter().map(|it| create_key(&it.0))),
             Pattern::Split(_) | Pattern::Typos { .. } => {}
@@ -34,6 +54,11 @@ pub(super) fn expand_in_searched_fields(
     }
     let lookups = sets.iter().flat_map(|set| keys.iter().map(|key| (set.view.text(), key)));
     let mut results = find_all_terms(lookups, sets.len() * keys.len()).into_iter();
+    let code_lookups = sets.iter().enumerate().flat_map(|(number, set)| {
+        let reader = set.view.text();
+        patterns.iter().map(move |&(index, namespace, it)| ((number, index), reader, namespace, it))
+    });
+    let mut codes = find_code_terms(code_lookups).into_iter().peekable();
     let mut splits = find_splits(alternatives, sets).into_iter().peekable();
 
     let automata = alternatives.iter().filter_map(|alternative| match &alternative.pattern {
@@ -50,6 +75,10 @@ pub(super) fn expand_in_searched_fields(
         added.clear();
         for (index, alternative) in alternatives.iter().enumerate() {
             match &alternative.pattern {
+                _ if patterns.binary_search_by_key(&index, |pattern| pattern.0).is_ok() => {
+                    let found = codes.peeking_take_while(|(owner, _)| *owner == (number, index));
+                    builder.add_terms(set, alternative, found.map(|(_, terms)| terms));
+                }
                 Pattern::Term { namespace, text, is_prefix } => {
                     if includes_scalars && *namespace == Namespace::Words {
                         add_scalars(set, alternative, text, *is_prefix);

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{WorkContext, WorkError};
 
-use super::expansion::expand_alternatives;
+use super::expansion::{expand_alternatives, expand_with_neighbors};
 use super::match_rule::MatchRule;
 use super::negations::intersect_negations;
 use super::sources::{Source, SourceSet};
@@ -207,12 +207,14 @@ impl<'a> MatchSet<'a> {
             known,
             complete: None,
         };
+        let mut match_strategy = strategy;
         if let Some(mut query) = text.build_part_number_query() {
-            let (whole, others) = query
-                .alternatives
-                .split_at(query.alternatives.partition_point(|it| it.coverage.is_whole_query));
+            let (whole, others) = query.alternatives.split_at(1);
             expand_alternatives(whole, &mut this.sets);
-            if counter.has_document(&this.sets, |_| true)? {
+            let is_complete = counter.has_document(&this.sets, |_| true)?;
+            if is_complete && text.has_separate_word() {
+                match_strategy = MatchingStrategy::All;
+            } else if is_complete {
                 expand_alternatives(others, &mut this.sets);
                 query.is_degraded |= !query.stop_word_phrase.is_empty()
                     && !counter.check_stop_words(&query, &mut this.sets)?;
@@ -227,7 +229,7 @@ impl<'a> MatchSet<'a> {
             this.sets.iter_mut().for_each(|set| set.sources.clear());
         }
         this.query = text.build_query().into();
-        expand_alternatives(&this.query.alternatives, &mut this.sets);
+        expand_with_neighbors(&this.query.alternatives, &mut this.sets);
         intersect_negations(&this.query, &mut this.sets, counter.scratch);
         if !this.query.stop_word_phrase.is_empty()
             && counter.check_stop_words(&this.query, &mut this.sets)?
@@ -243,7 +245,7 @@ impl<'a> MatchSet<'a> {
         if this.query.term_count > 0 {
             this.add_typos(strategy, &mut counter)?;
             this.finish_sources(this.query.term_count);
-            this.choose_rule(strategy, &mut counter)?;
+            this.choose_rule(match_strategy, &mut counter)?;
             let sources =
                 this.sets.iter().flat_map(|set| &set.sources).filter(|it| is_category_match(it));
             for term in

@@ -212,14 +212,19 @@ impl RuleSet {
             MatchKind::TwoTypos => (outside_points, 2, 2),
             MatchKind::Code => (0, 0, 0),
             MatchKind::RespelledCode => (0, 0, 1),
-            MatchKind::CodePrefix => (1, 0, 2),
+            MatchKind::PaddedCode => (0, 0, 2),
+            MatchKind::RespelledSize => (is_last_term.into(), 0, 1),
+            MatchKind::CodePrefix => (is_last_term.into(), 0, 2),
             MatchKind::PartialCode => (2, 0, 1),
             MatchKind::PartialCodePrefix => (3, 0, 2),
             MatchKind::Mention => (4, 0, 0),
         };
         // A whole part number names the part as its title does.
-        let rank =
-            if matches!(kind, MatchKind::Code | MatchKind::RespelledCode) { 0 } else { zone.rank };
+        let rank = match kind {
+            MatchKind::Code | MatchKind::RespelledCode | MatchKind::PaddedCode => 0,
+            MatchKind::RespelledSize => 1,
+            _ => zone.rank,
+        };
         points * self.get_unit(TextRule::Points)
             + typo_count * self.get_unit(TextRule::Typo)
             + u64::from(rank) * self.get_unit(TextRule::AttributeRank)

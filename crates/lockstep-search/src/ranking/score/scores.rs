@@ -16,6 +16,9 @@ use crate::ranking::{RankedHit, is_displayed};
 /// What a hit with any penalty loses for a query of one word. Longer queries say more about the
 /// part, so the loss falls with the square of their length.
 const IMPERFECTION_LOSS: f64 = 0.12;
+/// What a complete part number loses for other separators, and again for other zeros. That is less
+/// than any other penalty of any query, so that the part wins a federation.
+const RESPELLING_LOSS: f64 = 1e-5;
 /// The least score of a hit that has every word outside its title: for one word, and for several.
 /// These keep thresholds that were chosen for Meilisearch meaningful.
 const COMPLETE_MATCH_SCORES: [f64; 2] = [0.6, 0.9];
@@ -97,6 +100,9 @@ impl ScoreModel<'_> {
         let mut rank = ranks.fold(Rank::default(), Rank::combine_with);
         if rank.penalty == 0 {
             return 1.0;
+        } else if self.query.is_part_number && self.rules.get_penalty(cost, TextRule::Points) == 0 {
+            return 1.0
+                - RESPELLING_LOSS * self.rules.get_penalty(cost, TextRule::InexactWords) as f64;
         } else if counts_length {
             rank = rank.combine_with(Rank {
                 penalty: cost & Cost::from(NO_TITLE),
