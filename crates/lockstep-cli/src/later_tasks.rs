@@ -26,7 +26,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use super::Client;
 use super::backup::{RemoteCluster, is_transient, open_catalog};
-use super::restore_index::{RETRY_TIMEOUT, has_index, set_pin};
+use super::restore_requests::{RETRY_TIMEOUT, has_index, set_pin};
 use super::tasks::{TaskRequest, TaskSubmitter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

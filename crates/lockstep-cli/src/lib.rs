@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod import;
 mod later_tasks;
 pub mod restore_index;
+mod restore_requests;
 pub mod secret;
 pub mod signal;
 mod status;

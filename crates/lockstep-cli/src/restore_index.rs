@@ -13,7 +13,7 @@ use lockstep_index::{Engine, EngineOptions, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
 use lockstep_tasks::TaskState;
 use lockstep_types::{BatchUid, EngineError, TaskUid, WorkContext};
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -23,10 +23,10 @@ use super::backup::{
     lock_for_reading, open_catalog,
 };
 use super::later_tasks::{Continuation, LaterTasks};
+use super::restore_requests::{RETRY_TIMEOUT, RetainedRange, find_resource, has_index, set_pin};
 use super::tasks::{TaskRequest, TaskSubmitter};
-use super::{Client, ConnectionOptions, ResponseError, create_progress_bar};
+use super::{Client, ConnectionOptions, create_progress_bar};
 
-pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_UPLOAD_BYTES: u64 = 32 << 20;
 const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
@@ -69,14 +69,6 @@ struct DocumentPage<'a> {
     #[serde(borrow)]
     results: Vec<&'a RawValue>,
     next: Option<String>,
-}
-
-/// What the cluster retains.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(super) struct RetainedRange {
-    first_batch_uid: BatchUid,
-    first_task_uid: TaskUid,
 }
 
 struct IndexRestore<'a> {
@@ -445,28 +437,5 @@ impl IndexRestore<'_> {
 
     async fn run_task(&self, method: Method, path: String, body: Value) -> Result<Value> {
         self.submitter.run_task(&TaskRequest::from_json(method, path, &body)).await
-    }
-}
-
-/// Sets or removes the pin.
-pub(super) async fn set_pin(
-    submitter: &TaskSubmitter<'_>,
-    pin_id: u64,
-    batch_uid: Option<BatchUid>,
-) -> Result<RetainedRange> {
-    let body = json!({"pinId": pin_id, "batchUid": batch_uid});
-    let reply = submitter.fetch_json(Method::POST, "/cluster/archive", Some(&body)).await?;
-    Ok(serde_json::from_value(reply)?)
-}
-
-pub(super) async fn has_index(submitter: &TaskSubmitter<'_>, uid: &str) -> Result<bool> {
-    Ok(find_resource(submitter, &format!("/indexes/{uid}")).await?.is_some())
-}
-
-async fn find_resource(submitter: &TaskSubmitter<'_>, path: &str) -> Result<Option<Value>> {
-    let is_missing = |error: &ResponseError| error.status == StatusCode::NOT_FOUND;
-    match submitter.fetch_json(Method::GET, path, None).await {
-        Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::repetition::{RepeatedTask, ReplayStep};
+use super::repetition::{RepeatedTask, ReplayRequest, ReplayStep};
 use crate::node_context::NodeContext;
 use crate::read_barrier::pass_read_barrier;
 use crate::write::Writer;
@@ -25,23 +25,6 @@ use crate::write::Writer;
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(10);
 const TASKS_PER_READ: usize = 1000;
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
-
-#[derive(Clone, Debug, Default, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct ReplayRequest {
-    pub index_uid: String,
-    /// Holds the effects of the tasks before `next_task_uid`. It also names the idempotency keys,
-    /// so a request can be repeated.
-    pub copy_uid: String,
-    pub next_task_uid: TaskUid,
-    pub skipped_task_uids: Vec<TaskUid>,
-    /// Whether to swap the two indexes once the copy is up to date.
-    pub swaps_indexes: bool,
-    /// Whether the swap is a rename, because the original index does not exist.
-    pub renames_copy: bool,
-    /// The client's last task on the copy. If `None`, only a deletion counts as another's task.
-    pub last_upload_task_uid: Option<TaskUid>,
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]

@@ -35,11 +35,11 @@ pub use format::{
     CLIENT_VERSION_HEADER, Generation, MemberList, decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, RestorePlan, StoppedNode};
-pub use index_replay::{ReplayProgress, ReplayRequest};
+pub use index_replay::ReplayProgress;
 use lockstep_payload::PayloadError;
 use lockstep_types::versions::UnsupportedVersion;
 use lockstep_types::{EngineError, TaskUid};
-pub use repetition::{RepeatedTask, ReplayStep, redirect_operation};
+pub use repetition::{RepeatedTask, ReplayRequest, ReplayStep, redirect_operation};
 pub use source::BackupSource;
 pub use timeline::{IndexSelection, Timeline};
 

@@ -3,12 +3,29 @@
 
 use lockstep_tasks::{ReplayTask, TaskOperation};
 use lockstep_types::{IndexOperation, TaskUid};
+use serde::Serialize;
 
-use super::index_replay::ReplayRequest;
 use super::timeline::{
     describe_failed_replay, describe_move, describe_unrelated_task, moves_index,
 };
 use crate::write::TaskRequest;
+
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReplayRequest {
+    pub index_uid: String,
+    /// Holds the effects of the tasks before `next_task_uid`. It also names the idempotency keys,
+    /// so a request can be repeated.
+    pub copy_uid: String,
+    pub next_task_uid: TaskUid,
+    pub skipped_task_uids: Vec<TaskUid>,
+    /// Whether to swap the two indexes once the copy is up to date.
+    pub swaps_indexes: bool,
+    /// Whether the swap is a rename, because the original index does not exist.
+    pub renames_copy: bool,
+    /// The client's last task on the copy. If `None`, only a deletion counts as another's task.
+    pub last_upload_task_uid: Option<TaskUid>,
+}
 
 /// What a finished task means for the copy.
 pub enum ReplayStep {

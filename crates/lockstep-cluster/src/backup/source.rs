@@ -20,8 +20,9 @@ use super::format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest, MemberList,
     compute_hash, to_file,
 };
-use super::index_replay::{ReplayProgress, ReplayRequest, replay_index_tasks};
+use super::index_replay::{ReplayProgress, replay_index_tasks};
 use super::pins::{ChangeBackups, run_pin_expiry, update_backups};
+use super::repetition::ReplayRequest;
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;
 use crate::read_barrier::pass_read_barrier;
