@@ -23,6 +23,7 @@ mod search_log;
 mod server;
 mod timestamp;
 mod write;
+mod write_connection;
 
 use std::io;
 use std::sync::Arc;

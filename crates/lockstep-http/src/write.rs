@@ -23,12 +23,12 @@ use strum::VariantNames;
 use tokio::sync::watch;
 
 use crate::Api;
-use crate::client_socket::WriteConnection;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::request::Request;
 use crate::request::body::BodyReader;
 use crate::response::{ApiResult, api_error, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp};
+use crate::write_connection::WriteConnection;
 
 /// The rest of a payload is validated at background priority, because validation at network speed
 /// would take a whole core from searches.

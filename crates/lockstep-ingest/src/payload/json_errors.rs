@@ -5,7 +5,6 @@ use std::ops::Range;
 use lockstep_types::DocumentFormat;
 use serde::de::IgnoredAny;
 
-use super::rows::measure_invalid_record;
 use crate::document::{SyntaxError, find_string_end};
 
 /// Returns the record that the matching braces at `range` belong to, and its error if it has other
@@ -44,6 +43,22 @@ pub(super) fn correct_record_bounds(
         }
     }
     Ok((range, None))
+}
+
+/// Returns the length of the first line. In NDJSON that includes the indented and closing lines
+/// after it, whose objects are nested values.
+pub(super) fn measure_invalid_record(input: &[u8], format: DocumentFormat) -> usize {
+    let is_continued = |offset: &usize| {
+        let next_byte = input[*offset..].iter().find(|byte| !b"\r\n".contains(byte));
+        format == DocumentFormat::Ndjson && next_byte.is_some_and(|byte| b" \t]}".contains(byte))
+    };
+    let line_ends = memchr::memchr2_iter(b'\r', b'\n', input);
+    let is_first_terminator =
+        |offset: &usize| *offset == 0 || !b"\r\n".contains(&input[offset - 1]);
+    line_ends
+        .filter(is_first_terminator)
+        .find(|offset| !is_continued(offset))
+        .unwrap_or(input.len())
 }
 
 fn ends_line(text: &[u8]) -> bool {

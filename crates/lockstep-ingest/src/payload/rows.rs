@@ -7,7 +7,7 @@ use std::ops::Range;
 use lockstep_types::{ApiError, DocumentFormat};
 
 use super::csv::{CsvHeader, CsvRules, WriteContext, respell_row};
-use super::json_errors::correct_record_bounds;
+use super::json_errors::{correct_record_bounds, measure_invalid_record};
 use super::{CharsetDecoder, FormatSplitter, RecordConverter, Splitter, TextPosition};
 use crate::document::SyntaxError;
 
@@ -185,20 +185,4 @@ fn split_records(
     let mut header = splitter.into_csv_header();
     header.iter_mut().for_each(|header| header.allow_text(&options.mixed_attributes));
     Ok((records, header))
-}
-
-/// Returns the length of the first line. In NDJSON that includes the indented and closing lines
-/// after it, whose objects are nested values.
-pub(super) fn measure_invalid_record(input: &[u8], format: DocumentFormat) -> usize {
-    let is_continued = |offset: &usize| {
-        let next_byte = input[*offset..].iter().find(|byte| !b"\r\n".contains(byte));
-        format == DocumentFormat::Ndjson && next_byte.is_some_and(|byte| b" \t]}".contains(byte))
-    };
-    let line_ends = memchr::memchr2_iter(b'\r', b'\n', input);
-    let is_first_terminator =
-        |offset: &usize| *offset == 0 || !b"\r\n".contains(&input[offset - 1]);
-    line_ends
-        .filter(is_first_terminator)
-        .find(|offset| !is_continued(offset))
-        .unwrap_or(input.len())
 }

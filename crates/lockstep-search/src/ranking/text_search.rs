@@ -18,8 +18,10 @@ use super::collect::top_k::{SegmentMatches, collect_hits};
 use super::plan::broad_matches::SegmentText;
 use super::plan::match_list::MatchList;
 use super::plan::match_set::MatchSet;
-use super::plan::nested_scalars::{NestedScalarFilter, may_select_nested, selects_path};
-use super::plan::sources::{RoleFinder, SourceSet};
+use super::plan::nested_scalars::{
+    NestedScalarFilter, RoleFinder, may_select_nested, selects_path,
+};
+use super::plan::sources::SourceSet;
 use super::scan::filter::DocumentFilter;
 use super::scan::union::{Scratch, with_scratch};
 use super::score::criteria::Criteria;

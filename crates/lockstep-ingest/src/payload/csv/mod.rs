@@ -1,6 +1,7 @@
 //! CSV payloads: delimiter selection and row boundaries.
 
 mod ambiguity;
+mod ambiguity_check;
 mod converter;
 mod header;
 mod legacy_checks;
@@ -12,8 +13,8 @@ mod totals;
 
 use std::collections::BTreeMap;
 
-pub(super) use self::ambiguity::AmbiguityCheck;
-pub use self::ambiguity::WriteContext;
+pub(super) use self::ambiguity_check::AmbiguityCheck;
+pub use self::ambiguity_check::WriteContext;
 pub(super) use self::converter::CsvConverter;
 pub(super) use self::header::CsvHeader;
 pub use self::header::split_type_suffix;

@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::rc::Rc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
@@ -18,7 +19,6 @@ use lockstep_index::{
 };
 use lockstep_types::{WorkContext, WorkError};
 
-use super::sources::RoleFinder;
 use crate::query::Scope;
 
 /// The most documents that are read for one number in one field.
@@ -36,6 +36,8 @@ pub(crate) fn selects_path(pattern: &str, path: &str) -> bool {
 pub(crate) fn may_select_nested(pattern: &str, parent: &str) -> bool {
     is_path_within(pattern, parent) || pattern.starts_with('*')
 }
+
+pub(crate) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
 
 pub(crate) struct NestedScalarFilter<'a> {
     pub index: &'a IndexView,

@@ -49,8 +49,6 @@ pub(crate) struct Source<'a> {
     pub is_matched: bool,
 }
 
-pub(crate) type RoleFinder<'a> = Rc<dyn Fn(&str) -> AttributeRole + 'a>;
-
 pub(crate) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
