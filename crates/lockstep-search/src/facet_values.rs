@@ -32,42 +32,51 @@ impl ValueSelection<'_> {
         &self,
         spellings: impl Iterator<Item = ValueCount<'a>>,
     ) -> Result<Vec<ValueCount<'a>>, WorkError> {
-        let is_accepted = |value| self.accept.is_none_or(|accept| accept(value));
         let (mut values, mut numbers) = (Vec::<ValueCount<'a>>::new(), Vec::new());
-        let (mut spellings, mut charged_count) = (spellings.peekable(), MIN_DROPPED_VALUE_COUNT);
-        while let Some(ValueCount { value, mut count }) = spellings.next() {
-            if self.must_trim(values.len())
-                && values.last().is_none_or(|it| it.value.key != value.key)
-            {
-                if self.order == FacetOrder::Alpha {
-                    break;
+        let mut charged_count = MIN_DROPPED_VALUE_COUNT;
+        // The current value, the count of its spellings so far, and its index in `values`.
+        let (mut identity, mut total, mut entry_index) = (None, 0, None::<usize>);
+        for ValueCount { value, count } in spellings {
+            if identity != Some((value.normalized, value.key)) {
+                (identity, total, entry_index) = (Some((value.normalized, value.key)), 0, None);
+                if self.must_trim(values.len())
+                    && values.last().is_none_or(|it| it.value.key != value.key)
+                {
+                    if self.order == FacetOrder::Alpha {
+                        break;
+                    }
+                    self.keep_first(&mut values);
                 }
-                self.keep_first(&mut values);
             }
-            let mut shown = is_accepted(value).then_some(value);
-            while let Some(other) =
-                spellings.next_if(|it| it.value.get_identity() == value.get_identity())
-            {
-                count += other.count;
-                shown = shown.or_else(|| is_accepted(other.value).then_some(other.value));
+            total += count;
+            let json_number = match value.key {
+                ValueKey::Number(number) if value.normalized.is_empty() => Some(number),
+                _ => None,
+            };
+            if let Some(number) = json_number {
+                numbers.pop_if(|(last, _)| *last == number);
+                numbers.push((number, total));
             }
-            if let (ValueKey::Number(number), "") = (value.key, value.normalized) {
-                numbers.push((number, count));
-                count += self.count_long_spelling(number);
+            if let Some(index) = entry_index {
+                values[index].count += count;
+                continue;
+            } else if self.accept.is_some_and(|accept| !accept(value)) {
+                continue;
             }
-            let Some(value) = shown else { continue };
+            let mut count = total + json_number.map_or(0, |it| self.count_long_spelling(it));
             if let Some((number, number_count)) = find_equal_entry(value, &numbers) {
                 self.work.check_cancellation()?;
                 let number_value = ColumnValue::from_number(number);
-                count += number_count - (self.count_overlap)([number_value, value]);
+                count = count + number_count - (self.count_overlap)([number_value, value]);
                 // A number and a string with the same text would be duplicate keys of the response.
                 if number.to_string() == value.normalized
-                    && let Some(entry) = values.iter_mut().rfind(|it| it.value == number_value)
+                    && let Some(index) = values.iter().rposition(|it| it.value == number_value)
                 {
-                    entry.count = count;
+                    (values[index].count, entry_index) = (count, Some(index));
                     continue;
                 }
             }
+            entry_index = Some(values.len());
             values.push(ValueCount { value, count });
             if values.len() > charged_count {
                 self.work.charge_units(MIN_DROPPED_VALUE_COUNT as u64 * RETAINED_VALUE_UNITS)?;

@@ -199,7 +199,7 @@ impl<'a> ValueCounts<'a, '_> {
     /// Iterates in ascending order.
     fn iterate_values(&self) -> impl Iterator<Item = ValueCount<'a>> {
         match self {
-            Self::Documents(counts, _) => Either::Left(counts.iterate_values()),
+            Self::Documents(counts, _) => Either::Left(counts.iterate_values(None)),
             Self::Groups(values) => Either::Right(
                 values
                     .iter()
@@ -261,7 +261,9 @@ impl<'a> Facet<'a> {
             work: counters[0].work,
         };
         let values = match &parts[..] {
-            [ValueCounts::Documents(counts, _)] => selection.select_values(counts.iterate_values()),
+            [ValueCounts::Documents(counts, _)] => {
+                selection.select_values(counts.iterate_values(accept))
+            }
             parts => selection.select_values(
                 parts
                     .iter()

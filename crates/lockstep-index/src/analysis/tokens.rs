@@ -78,14 +78,17 @@ impl TokenList {
         self.tokens.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> Option<Token<'_>> {
-        self.tokens.get(index).map(|token| self.load_token(token))
+        Some(self.load_token(self.tokens.get(index)?))
     }
 
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Token<'_>> + ExactSizeIterator + Clone {
-        self.tokens.iter().map(|token| self.load_token(token))
+        self.tokens.iter().map(
+            #[inline(always)]
+            |token| self.load_token(token),
+        )
     }
 
     /// The stop words of a phrase skip positions, so a hard gap must then be wider than they are.
@@ -98,14 +101,16 @@ impl TokenList {
         }
     }
 
-    #[inline]
+    /// Inlining lets most callers skip the fields that they do not read.
+    #[inline(always)]
     fn load_token(&self, token: &StoredToken) -> Token<'_> {
         let text_start = token.text_start as usize;
         let text = &self.normalized[text_start..text_start + usize::from(token.text_length)];
-        let term = match token.term_length {
+        let term = match usize::from(token.term_length) {
             0 => text,
             length => {
-                &self.normalized[text_start - usize::from(text.starts_with('.'))..][..length.into()]
+                let start = text_start - usize::from(text.starts_with('.'));
+                self.normalized.get(start..start + length).unwrap_or(text)
             }
         };
         Token {

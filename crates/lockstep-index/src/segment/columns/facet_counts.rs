@@ -22,7 +22,11 @@ pub struct FacetCounts<'a> {
 
 impl<'a> FacetCounts<'a> {
     /// Iterates in ascending order. Each spelling occurs once, with the sum of its counts.
-    pub fn iterate_values(&self) -> impl Iterator<Item = ValueCount<'a>> {
+    /// `accept` drops strings early, except timestamps, of which another spelling may be accepted.
+    pub fn iterate_values(
+        &self,
+        accept: Option<&dyn Fn(ColumnValue) -> bool>,
+    ) -> impl Iterator<Item = ValueCount<'a>> {
         let mut cursors = Vec::from_iter(self.columns.iter().filter_map(Cursor::new));
         // Columns mostly have the same values, so one pass finds the smallest and its equals.
         let mut equals = Vec::new();
@@ -57,7 +61,10 @@ impl<'a> FacetCounts<'a> {
                 };
                 let key = smallest.number.map_or(ValueKey::String(normalized), ValueKey::Number);
                 let value = ColumnValue { key, normalized, original };
-                if !value.is_further_spelling() {
+                let is_kept = |accept: &dyn Fn(ColumnValue) -> bool| {
+                    normalized.is_empty() || value.is_timestamp() || accept(value)
+                };
+                if !value.is_further_spelling() && accept.is_none_or(is_kept) {
                     return Some(ValueCount { value, count });
                 }
             }
