@@ -32,3 +32,58 @@ the format and the bounds of ranking. Instead all titles count as equally long w
 Asking the segments whether an excluded field is a title would be exact, but their fields include those of deleted
 documents, so replicas would order hits differently. The test uses the settings and the live top-level attributes.
 Its cost: a pattern with a leading `*` may match a key inside `name`, so it always turns this last tie-break off.
+
+## Tokens
+
+| Rule | Design | Rejected |
+| --- | --- | --- |
+| An entity is read as its character | `htmlize` decodes the text first, and the offsets of the tokens are mapped back | Decoding while folding: a separator token such as `#` would split the entity, and the dictionary would miss `R&amp;D` |
+| Equal decimals are one term | A token has `text`, with every digit, and `term`, without the zeros at the end | Changing `text`: the key of the part number `12.50-A` needs its zero |
+| A mixed number also matches its whole number | A variant, and a second key after the letters of a code, for `DN15` | Never matching the fraction of `2 1/2`: `Set of 6 3/8 sockets` has two numbers |
+| `µ` is `u`, a unit in one character is its letters, and `Ω` after a number is `ohm` | `μ` folds everywhere, also in Greek words | Folding `μ` by context: the first key of a Greek word would find nothing. The price is that the query `u` matches such words |
+| A dictionary word matches as any word does | The automaton reads normalized text, and has the plural forms | Lowercasing ASCII only, which misses `Öl-Filter` |
+| The end of a query matches the token that it starts | `query/unfinished.rs` joins the last tokens: `2-1/`, `12.`, `spin-o` | Indexing the parts of the token, which would let `1/2` match `2-1/2` |
+
+With plurals in the automaton, `4x4sport` first matches `4x4s`, which ends inside a word. So a shorter entry at the
+same start is now tried, which an earlier fix had rejected for its cost. It looks up only ends at word boundaries.
+
+**Wrong guesses.** Decoding only exact entity names would have indexed `uuml` from a feed in capitals, which the former
+rule kept out. With one term for `3` and `3.0`, the query `3.0` returned `NV3` before `A78AX 3.0`, so a spelling with
+zeros is also a variant and wins under `exactness`. The query `R2` still ties `R2` with `R2.0`.
+
+## Comparison with release 0.3.0
+
+8,525 requests on WANDS, two public parts lists and the model-labelled parts set: their labelled queries, and pieces of
+titles. 148 answers differed, all for queries with a digit. Samples of each group showed these causes, of which the second and fourth
+are inferred from the totals:
+
+| Cause | Example |
+| --- | --- |
+| An integer matches an equal decimal, and the reverse. Most differences, and mostly only in totals and facets | `30L / 24` matches `24.0cm`. `C10K12` ranks drives with `SAS 12.0` before the completion `C10K1200` |
+| An integer matches a mixed number | `2` counts `2-1/2` |
+| A last separator continues a number | `lindall 39.` finds `39.4` |
+| `.5` is not `5`; five totals fell | `5 gang light switch`, 134 to 133 |
+| The second half of `6,4` matched, but was not highlighted | `24 NO. 4` |
+
+nDCG@10 on WANDS is unchanged: 0.741 on the development half and 0.743 on the test half.
+
+## Cost
+
+The table has the CPU time after all these changes, relative to the same commit without them: the range of four runs of
+`time_searches` with the `profiling` profile. Alternating runs on the loaded host varied by 25%, so both programs ran
+at once on one core.
+
+| Work | First version | Final |
+| --- | --- | --- |
+| Loading 130,000 WANDS descriptions | 1.04-1.07 | 1.00-1.02 |
+| Loading 300,000 catalog documents | 1.03-1.04 | 1.01-1.02 |
+| The search mix | 1.01-1.02 | 1.00-1.01 |
+| Facets without a query | 1.07-1.09 | 1.01-1.03 |
+| Facet search | About 1.4, in alternating runs | 1.02-1.03 |
+
+The second field of a token had stopped `TokenList::get` from being inlined. Facets lost their time by looking one
+spelling ahead, with `Peekable` and equally with `coalesce`, and facet search by merging values that it then rejected.
+The index has the same size, and the mix has the same responses.
+
+The rules add about 620 source lines, of which 400 are for tokens, and 490 lines of tests. One kind of request is newly
+refused: a federation with mixed `distinct` that removes a hit with several values.
