@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use super::{OpenSection, SectionFormat, SegmentBuilder};
-use crate::parallel::run_both;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentView};
 use crate::storage::Section;
 
@@ -58,19 +57,13 @@ impl SegmentBuilder<'_> {
         segment: &mut SegmentView,
         sections: DerivedSections,
     ) -> io::Result<()> {
-        let [patched, unpatched] =
-            [true, false].map(|is_patched| SegmentSource { segment, is_patched });
-        let build_text =
-            || io::Result::Ok((self.build_section(&patched)?, self.build_section(&patched)?));
-        let (text, columns) = run_both(
-            || sections.text.then(build_text).transpose(),
-            || sections.columns.then(|| self.build_section(&unpatched)).transpose(),
-        );
-        if let Some(text) = text? {
-            (segment.text, segment.scalars) = text;
+        // One section after the other, which bounds the heap. Each build uses every thread.
+        if sections.text {
+            segment.text = self.build_section(&SegmentSource { segment, is_patched: true })?;
+            segment.scalars = self.build_section(&SegmentSource { segment, is_patched: true })?;
         }
-        if let Some(columns) = columns? {
-            segment.columns = columns;
+        if sections.columns {
+            segment.columns = self.build_section(&SegmentSource { segment, is_patched: false })?;
         }
         segment.rebuild_overlay(self.files, self.schema);
         Ok(())
