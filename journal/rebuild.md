@@ -66,6 +66,9 @@ columns. No replay can reproduce that timing. 922 filters are kept as a fixture.
 Searches now read a timestamp literal of the last day of 9999 like any other. That changes only its comparison with
 strings of that month that are no timestamps.
 
+Reading the conditions showed one more bug. `CONTAINS ku` matched `2026-05 Kühler` if its segment had an earlier and a later
+timestamp in that column, because the codes between timestamps skipped the check for accents. Tasks of version 3 keep that rule.
+
 A task was prepared under the newest rules, with checks for the cases in which older rules differ. It is now prepared under the
 rules of the last batch, and the preparation is dropped if the task has others. That costs the queued writes their preparation
 once for each new cluster version.

@@ -294,19 +294,31 @@ impl Automaton {
 }
 
 impl Substrings {
-    fn resolve_codes(&self, column: &Column) -> CodeSet {
-        let automaton = self.automaton.get_or_init(|| {
+    fn get_automaton(&self) -> &Automaton {
+        self.automaton.get_or_init(|| {
             let spellings = self.patterns.iter().flat_map(|it| list_spellings(it));
             Automaton::new(&Vec::from_iter(spellings))
-        });
+        })
+    }
+
+    /// Whether `text` has a pattern, even one that an accent follows.
+    pub fn occurs_in(&self, text: &str) -> bool {
+        self.get_automaton().find_end(text.as_bytes()).is_some()
+    }
+
+    fn resolve_codes(&self, column: &Column) -> CodeSet {
+        let automaton = self.get_automaton();
         let timestamps = column.get_timestamps().map_or(0..0, |layout| layout.codes.clone());
         let others = column.search_texts(|texts| automaton.find_end(texts));
         let others = others.filter(|code| !timestamps.contains(code)).filter(|&code| {
             let text = column.get_normalized(code);
             text.is_ascii() || automaton.has_exact_match(text)
         });
-        let is_match =
-            |&code: &u32| automaton.find_end(column.get_written_text(code).as_bytes()).is_some();
+        // Other strings can sort between two timestamps.
+        let is_match = |&code: &u32| {
+            let text = column.get_written_text(code);
+            self.occurs_in(&text) && (text.is_ascii() || automaton.has_exact_match(&text))
+        };
         CodeSet::from_sorted(
             column,
             others.merge(timestamps.clone().filter(is_match)).map(to_range),

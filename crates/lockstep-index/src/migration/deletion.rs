@@ -32,7 +32,7 @@ impl TaskRules {
         schema: &Schema,
         segment: &SegmentView,
     ) -> Bitmap {
-        if !self.compares_last_day_as_written() {
+        if !self.has_version_3_conditions() {
             return filter.bind_segment(segment).evaluate();
         }
         let filter = filter.map_conditions(&|it| self.convert_condition(it.clone(), schema));
@@ -50,7 +50,9 @@ impl TaskRules {
         }
         if self.has_version_2_conditions() {
             condition = Condition::Custom(condition.into(), resolve_in_version_2);
-        } else if list_literals(&mut condition).iter().any(|it| is_last_day_literal(it)) {
+        } else if matches!(condition, Condition::Contains(_))
+            || list_literals(&mut condition).iter().any(|it| is_last_day_literal(it))
+        {
             condition = Condition::Custom(condition.into(), resolve_in_version_3);
         }
         match self.reads_one_spelling(schema.label) {
@@ -108,10 +110,15 @@ fn override_codes(
 }
 
 fn resolve_in_version_3(condition: &Condition, column: &Column) -> CodeSet {
-    let by_instant = condition.resolve_codes(column);
+    let current = condition.resolve_codes(column);
+    if let Condition::Contains(substrings) = condition {
+        let codes = column.get_timestamps().map_or(0..0, |timestamps| timestamps.codes.clone());
+        let is_match = |code| Some(substrings.occurs_in(&column.get_written_text(code)));
+        return override_codes(column, &current, codes, is_match);
+    }
     let as_written = restore_last_day_literals(condition).resolve_codes(column);
     override_codes(column, &as_written, find_last_month_codes(column), |code| {
-        normalize_timestamp(&column.get_written_text(code)).map(|_| by_instant.contains(code))
+        normalize_timestamp(&column.get_written_text(code)).map(|_| current.contains(code))
     })
 }
 

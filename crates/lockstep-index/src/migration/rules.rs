@@ -42,8 +42,9 @@ impl TaskRules {
         self.engine_version <= 2
     }
 
-    /// A timestamp literal of the last day of 9999 compares with other strings as it is written.
-    pub fn compares_last_day_as_written(self) -> bool {
+    /// A timestamp literal of the last day of 9999 compares with other strings as it is written, and a
+    /// substring may end before an accent in a string that sorts between two timestamps.
+    pub fn has_version_3_conditions(self) -> bool {
         self.engine_version <= 3
     }
 

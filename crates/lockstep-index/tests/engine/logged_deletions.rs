@@ -55,3 +55,20 @@ fn a_deletion_has_the_result_of_the_release_that_logged_it() {
     assert!(differences.is_empty(), "{}", differences.join("\n"));
     assert!(result_count > 1000, "the fixture has only {result_count} results");
 }
+
+#[test]
+fn a_substring_ends_before_no_accent_between_timestamps_since_version_4() {
+    let documents = json!([
+        {"id": 0, "t": "2026-01-01T00:00:00Z"},
+        {"id": 1, "t": "2026-05 Kühler"},
+        {"id": 2, "t": "2026-05 Kupplung"},
+        {"id": 3, "t": "2027-01-01T00:00:00Z"},
+    ]);
+    for (engine_version, expected_count) in [(3, 2), (4, 3)] {
+        let mut engine = TestEngine::new();
+        engine.engine_version = engine_version;
+        engine.apply_task(Task::update_settings(json!({"filterableAttributes": ["t"]})));
+        run_deletion(&engine, &documents, &json!("t CONTAINS ku"), false);
+        assert_eq!(engine.get_index().document_count(), expected_count, "version {engine_version}");
+    }
+}
