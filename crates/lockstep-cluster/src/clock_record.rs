@@ -28,7 +28,6 @@ pub(crate) async fn run_clock_record(
         let value = runtime.run_blocking(Priority::Foreground, move || record.read_value());
         let (known_time, detector) = value.await.unzip();
         clock.set_known_time(known_time);
-        clock.set_stored_log_time(known_time);
         clock.set_step_detector(detector.unwrap_or_default());
     }
     loop {

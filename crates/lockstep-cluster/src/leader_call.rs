@@ -203,13 +203,17 @@ impl LeaderCalls {
                  time. Retry it with the same `Idempotency-Key`.",
             )
         } else {
-            last_error.unwrap_or_else(|| match self.consensus.get_membership_blocker() {
-                Some(blocker) => {
-                    build_no_quorum_error(format_args!("no leader contacts this node ({blocker})"))
-                }
-                None => build_no_quorum_error("no leader with a majority is reachable"),
-            })
+            last_error.unwrap_or_else(|| self.build_no_leader_error())
         })
+    }
+
+    pub fn build_no_leader_error(&self) -> ApiError {
+        match self.consensus.get_membership_blocker() {
+            Some(blocker) => {
+                build_no_quorum_error(format_args!("no leader contacts this node ({blocker})"))
+            }
+            None => build_no_quorum_error("no leader with a majority is reachable"),
+        }
     }
 
     async fn send_attempt<R: LeaderRequest>(

@@ -36,4 +36,4 @@ pub use config::{ClusterConfig, RaftConfig};
 pub use consensus::StartError;
 pub use node::Node;
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
-pub use write::{ClientConnection, ClientState, HeldTask, Precondition, TaskRequest};
+pub use write::{ClientConnection, ClientState, HeldTask, MAX_UNLISTED_WRITE_COUNT, TaskRequest};

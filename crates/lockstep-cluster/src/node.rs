@@ -242,19 +242,14 @@ impl Node {
         self.membership.transfer_leadership(target, authorizing_key)
     }
 
-    /// Waits a short time for the index to load, for a lease holder to forward to and for the
-    /// leader's clock, so that the first requests after a restart do not fail.
+    /// Waits a short time for the index to load, for a lease holder to forward to and for a leader,
+    /// so that the first requests after a restart do not fail.
     pub async fn wait_for_startup(&self) {
-        /// Without a leader the node still answers reads, however long an election may take.
-        const MAX_LEADER_CLOCK_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
         let deadline = Instant::now() + self.context.config.raft.election_timeout * 2;
-        let clock = &self.context.replica.context.clock;
-        let clock_deadline = Instant::now() + MAX_LEADER_CLOCK_WAIT;
         while Instant::now() < deadline
             && (self.context.replica.inspector.get_status().phase == ApplierPhase::Loading
                 || self.context.replica.reads.check_health().is_err()
-                || (Instant::now() < clock_deadline
-                    && clock.bound_leader_time(&self.context.consensus.get_view()).is_none()))
+                || self.context.consensus.get_view().leader_id.is_none())
         {
             tokio::time::sleep(self.context.config.raft.heartbeat_interval / 2).await;
         }

@@ -54,7 +54,7 @@ pub(crate) mod field_change {
 }
 
 /// The first cluster version in which every member checks an [`ApiKeyIdentity`].
-pub const KEY_IDENTITY_VERSION: u32 = 3;
+pub(crate) const KEY_IDENTITY_VERSION: u32 = 3;
 
 /// Distinguishes a key from an earlier or later key with the same `uid`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,8 +10,8 @@ use lockstep_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiKey, ApiKeyChange, ApiKeyIdentity, IdempotencyKey, MemberRetention, QueuedWrite, RequestId,
-    TaskFilter, TaskSummary, TaskType, UpdateBackups,
+    ApiKey, ApiKeyChange, ApiKeyIdentity, ArrivalBound, IdempotencyKey, MemberRetention,
+    QueuedWrite, RequestId, TaskFilter, TaskSummary, TaskType, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -74,7 +74,7 @@ pub enum Command {
         request_ids: Vec<RequestId>,
     },
     /// Moves a queued write before those of `passed_ids` that directly precede it on its indexes.
-    /// Requires cluster version 3.
+    /// Only release 0.3.0 appends it.
     MoveWrite {
         request_id: RequestId,
         passed_ids: Vec<RequestId>,
@@ -140,9 +140,9 @@ pub struct RegisterTask {
     /// For a task that `restore-index` repeats, the time that the index sees in place of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_enqueued_at: Option<TimestampMicros>,
-    /// The write had reached a node by this time. `None` below cluster version 3.
+    /// The write had reached a node by this time. `None` in the entries of earlier releases.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub arrived_at: Option<TimestampMicros>,
+    pub latest_arrival: Option<ArrivalBound>,
     /// Whether a settings task may change `versionAttribute`. `false` below cluster version 3.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub changes_version_attribute: bool,
@@ -164,7 +164,7 @@ impl RegisterTask {
             authorizing_key: None,
             engine_version: None,
             original_enqueued_at: None,
-            arrived_at: None,
+            latest_arrival: None,
             changes_version_attribute: false,
         }
     }

@@ -5,6 +5,7 @@
 //! that [`TaskState::take_changes`] returns, and restores the state with [`TaskState::from_records`].
 
 mod api_keys;
+mod arrival;
 mod backups;
 mod command;
 mod history;
@@ -17,7 +18,8 @@ mod state;
 mod table;
 mod write_queue;
 
-pub use api_keys::{ApiKey, ApiKeyChange, ApiKeyIdentity, KEY_IDENTITY_VERSION};
+pub use api_keys::{ApiKey, ApiKeyChange, ApiKeyIdentity};
+pub use arrival::{ArrivalBound, LeaderTime, LocalTime, TaskArrival};
 pub use backups::{BackupPin, Backups, UpdateBackups};
 pub use command::*;
 pub use history::{

@@ -20,8 +20,9 @@ pub struct ReplayTask {
     pub engine_version: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_enqueued_at: Option<TimestampMicros>,
+    /// `None` for a task of an earlier release or from an archive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub arrived_at: Option<TimestampMicros>,
+    pub arrival: Option<crate::TaskArrival>,
     /// As in `RegisterTask`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub changes_version_attribute: bool,

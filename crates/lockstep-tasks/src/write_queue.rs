@@ -3,11 +3,13 @@
 //! The leader decides which writes conflict. The log only keeps their order across leader changes,
 //! and guarantees that a closed write is never registered.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
-use crate::TaskType;
 use crate::table::Table;
+use crate::{ArrivalBound, TaskType};
 
 pub const MAX_QUEUED_WRITE_COUNT: usize = 1024;
 
@@ -27,11 +29,15 @@ pub struct QueuedWrite {
     /// The name of the node that received the request.
     pub submitter: String,
     pub queued_at: TimestampMicros,
-    /// No task below this uid has arrived after the write and is registered before it without a
-    /// comparison. Retention keeps the other tasks within its budget. `TaskUid::MAX` if the write was
-    /// listed in order; `None` below cluster version 3, and for a write without an arrival time.
+    /// A task from this uid on may have arrived after the write, and precede it. Retention keeps those
+    /// tasks within its budget. `TaskUid::MAX` or `None` if no such task can exist.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_unchecked_uid: Option<TaskUid>,
+    /// Both are `None` in the entries of earlier releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earliest_arrival: Option<ArrivalBound>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_arrival: Option<ArrivalBound>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,6 +46,9 @@ pub(crate) struct WriteQueue {
     pub entries: Table<u64, QueuedWrite>,
     /// By sequence number.
     pub closed_ids: Table<u64, RequestId>,
+    /// Derived from the two tables.
+    log_indexes: BTreeMap<RequestId, u64>,
+    closed_id_set: BTreeSet<RequestId>,
 }
 
 pub fn build_closed_write_error() -> ApiError {
@@ -49,20 +58,29 @@ pub fn build_closed_write_error() -> ApiError {
 }
 
 impl WriteQueue {
+    pub fn rebuild_indexes(&mut self) {
+        self.log_indexes = self.entries.iter().map(|(key, it)| (it.request_id, *key)).collect();
+        self.closed_id_set = self.closed_ids.values().copied().collect();
+    }
+
     pub fn find_log_index(&self, id: RequestId) -> Option<u64> {
-        self.entries.iter().find(|(_, write)| write.request_id == id).map(|(index, _)| *index)
+        self.log_indexes.get(&id).copied()
     }
 
     fn check_not_closed(&self, id: RequestId) -> Result<(), ApiError> {
-        let is_closed = self.closed_ids.values().any(|closed_id| *closed_id == id);
-        if is_closed { Err(build_closed_write_error()) } else { Ok(()) }
+        if self.closed_id_set.contains(&id) { Err(build_closed_write_error()) } else { Ok(()) }
+    }
+
+    fn store_write(&mut self, log_index: u64, write: QueuedWrite) {
+        self.log_indexes.insert(write.request_id, log_index);
+        self.entries.insert(log_index, write);
     }
 
     /// A repeated entry keeps the write's first position.
     pub fn insert_write(&mut self, log_index: u64, write: QueuedWrite) -> Result<(), ApiError> {
         self.check_not_closed(write.request_id)?;
         if self.find_log_index(write.request_id).is_none() {
-            self.entries.insert(log_index, write);
+            self.store_write(log_index, write);
         }
         Ok(())
     }
@@ -81,14 +99,14 @@ impl WriteQueue {
         let shifted_entries = self.entries.range(new_key..key).rev();
         for (old_key, other) in Vec::from_iter(shifted_entries.map(|(key, it)| (*key, it.clone())))
         {
-            self.entries.insert(std::mem::replace(&mut key, old_key), other);
+            self.store_write(std::mem::replace(&mut key, old_key), other);
         }
-        self.entries.insert(new_key, write);
+        self.store_write(new_key, write);
     }
 
     /// Fails if the write is closed. A write need not have been queued.
     pub fn remove_write(&mut self, id: RequestId) -> Result<(), ApiError> {
-        if let Some(log_index) = self.find_log_index(id) {
+        if let Some(log_index) = self.log_indexes.remove(&id) {
             self.entries.remove(&log_index);
         }
         self.check_not_closed(id)
@@ -96,12 +114,13 @@ impl WriteQueue {
 
     pub fn close_writes(&mut self, ids: &[RequestId]) {
         for &id in ids {
-            let Some(log_index) = self.find_log_index(id) else { continue };
+            let Some(log_index) = self.log_indexes.remove(&id) else { continue };
             self.entries.remove(&log_index);
             let sequence = self.closed_ids.last_key_value().map_or(0, |(last, _)| last + 1);
             self.closed_ids.insert(sequence, id);
+            self.closed_id_set.insert(id);
             if self.closed_ids.len() > MAX_CLOSED_ID_COUNT {
-                self.closed_ids.pop_first();
+                self.closed_id_set.remove(&self.closed_ids.pop_first().expect("it is full"));
             }
         }
     }

@@ -20,6 +20,14 @@ impl WriteSet {
         Self { primary_key, entries }
     }
 
+    pub fn primary_key(&self) -> &str {
+        &self.primary_key
+    }
+
+    pub fn entries(&self) -> &[WriteSetEntry] {
+        &self.entries
+    }
+
     /// Whether the order of the two writes matters: they share an id, and do not both give it a
     /// version, or give it the same one. Ids of different primary keys cannot be compared.
     pub fn conflicts_with(&self, other: &Self) -> bool {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
 
 use super::ClusterView;
+use super::leader_clock::{LeaderClock, find_logged_time};
 use super::quorum::QuorumTracker;
 use super::storage::{Raft, Stores};
 use super::types::LogId;
@@ -22,6 +23,7 @@ pub(super) struct Context {
     pub stores: Stores,
     pub views: ViewPublisher,
     pub quorum: QuorumTracker,
+    pub leader_clock: LeaderClock,
     /// `None` until the cluster id is known, and during a restart.
     pub raft: RwLock<Option<Raft>>,
     /// An id that this node must stop using, because its disk lacks entries that it acknowledged.
@@ -42,6 +44,7 @@ impl Context {
         Arc::new(Self {
             views: ViewPublisher::new(config.get_own_address().to_owned()),
             quorum: QuorumTracker::new(&config.raft, &runtime, stores.clone()),
+            leader_clock: LeaderClock::new(runtime.clock.clone(), find_logged_time(&stores)),
             config,
             runtime,
             endpoint,

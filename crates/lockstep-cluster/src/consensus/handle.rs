@@ -25,7 +25,7 @@ use super::storage::{Raft, StartError, Stores, find_forked_history};
 use super::supervisor::Supervisor;
 use super::transport::{History, Receiver};
 use super::types::{CommittedLeaderId, LogId, RaftTypes, build_log_id};
-use super::{ClusterView, LogStatus, Member, QuorumStatus};
+use super::{ClusterView, LeaderClock, LogStatus, Member, QuorumStatus};
 use crate::ClusterConfig;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -130,6 +130,10 @@ impl Consensus {
         drop(self.watch_applied().wait_for(|applied| applied.index >= log_index).await);
     }
 
+    pub(crate) fn leader_clock(&self) -> &LeaderClock {
+        &self.context.leader_clock
+    }
+
     pub fn get_view(&self) -> Arc<ClusterView> {
         self.context.get_view()
     }
@@ -197,12 +201,9 @@ impl Consensus {
     pub(crate) async fn append_commands(
         &self,
         term: u64,
-        mut commands: Vec<Command>,
+        commands: Vec<Command>,
     ) -> Result<Vec<BoxFuture<'static, Result<Applied, ConsensusError>>>, ConsensusError> {
         let raft = self.get_leading_raft(term)?;
-        self.read_state(|state| {
-            commands.iter_mut().for_each(|command| state.invalidate_deleted_key(command))
-        });
         let (mut writes, mut results) = (Vec::new(), Vec::new());
         for command in commands {
             let (responder, response) =

@@ -10,6 +10,7 @@ mod discovery;
 mod election;
 mod formation;
 mod handle;
+mod leader_clock;
 mod leadership;
 mod monitor;
 pub mod quorum;
@@ -25,6 +26,7 @@ mod view_publisher;
 
 pub(crate) use discovery::AddressRecord;
 pub use handle::{Applied, Consensus, ConsensusError};
+pub(crate) use leader_clock::{LeaderClock, compute_min_duration};
 pub(crate) use leadership::MembershipChange;
 pub use monitor::QuorumStatus;
 pub(crate) use startup::open_consensus;

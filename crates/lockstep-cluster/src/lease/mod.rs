@@ -24,5 +24,4 @@ mod table;
 pub(crate) use finisher::BatchFinisher;
 pub use freshness::Freshness;
 pub(crate) use freshness::LeaseStatus;
-pub(crate) use freshness::add_drift_margin;
 pub use holder::LeaseHolder;

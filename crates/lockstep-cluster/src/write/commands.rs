@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, Command, KEY_IDENTITY_VERSION, Reply};
+use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, Command, Reply};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -45,7 +45,6 @@ impl LeaderRequest for SubmitCommand {
     }
 }
 
-/// Sent from [`KEY_IDENTITY_VERSION`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct FailTaskWithKey {
     task_uid: TaskUid,
@@ -123,11 +122,6 @@ pub(crate) async fn fail_task(
     task_uid: TaskUid,
     authorizing_key: Option<ApiKeyIdentity>,
 ) -> Result<(), ApiError> {
-    let cluster_version = node.consensus.read_state(|state| state.cluster_version());
-    if authorizing_key.is_some() && cluster_version >= KEY_IDENTITY_VERSION {
-        let request = FailTaskWithKey { task_uid, authorizing_key };
-        return node.leader_calls.call_leader(node, request, node.config.write_timeout).await;
-    }
-    let command = SubmitCommand(Command::FailTask { task_uid });
-    node.leader_calls.call_leader(node, command, node.config.write_timeout).await.map(drop)
+    let request = FailTaskWithKey { task_uid, authorizing_key };
+    node.leader_calls.call_leader(node, request, node.config.write_timeout).await
 }

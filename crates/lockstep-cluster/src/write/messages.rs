@@ -3,14 +3,30 @@
 use std::time::Duration;
 
 use lockstep_payload::UploadDescriptor;
-use lockstep_tasks::{RegisterTask, RequestId, TaskOperation, TaskState, TaskSummary};
+use lockstep_tasks::{LeaderTime, RegisterTask, RequestId, TaskOperation, TaskState, TaskSummary};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use super::arrival_time::{ArrivalStamp, RetryDelay};
+use super::arrival::ArrivalClaim;
+use super::previous_release::{ArrivalStamp, RetryDelay};
 use crate::ClusterConfig;
 use crate::apply::{Preparer, TaskCost};
 use crate::clock::BootTimestamp;
+use crate::replica::ReplicaContext;
+
+/// The slowest rate at which a node may store a payload, or a majority may fetch and sync it.
+const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
+
+/// The bits of a request id that name its submitter's process.
+const PROCESS_MASK: RequestId = (u32::MAX as RequestId) << 96;
+
+pub(super) fn generate_request_id(context: &ReplicaContext) -> RequestId {
+    embed_process_id(context.runtime.random.generate_u128(), context.clock.get_process_id())
+}
+
+pub(super) fn embed_process_id(request_id: RequestId, process_id: u64) -> RequestId {
+    (request_id & !PROCESS_MASK) | ((RequestId::from(process_id) << 64) & PROCESS_MASK)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Intent {
@@ -43,12 +59,17 @@ pub(super) struct Submission {
     pub is_abandoned: bool,
     /// Whether the client was still waiting after a leader had answered that the write is queued.
     pub is_confirmed: bool,
-    /// The time from the request's arrival at the submitter until this attempt.
-    pub age: Duration,
-    /// When the first attempt of this term was sent, on the leader's clock.
-    pub first_sent_at: Option<BootTimestamp>,
-    /// `None` for a held write. The leader ignores it below `ARRIVAL_ORDER_VERSION`.
+    /// `None` for a held write, and for a retry that has joined a queued write.
     #[serde(default)]
+    pub arrival: Option<ArrivalClaim>,
+    /// A lower bound of when the first attempt of this term was sent.
+    #[serde(default)]
+    pub sent_at: Option<LeaderTime>,
+    /// These three fields are for release 0.3.0. See [`super::previous_release`].
+    pub age: Duration,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_sent_at: Option<BootTimestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrival_stamp: Option<ArrivalStamp>,
     /// The token of the last `Positioned`. `is_abandoned` was determined after that answer.
     #[serde(default)]
@@ -99,6 +120,22 @@ impl Submission {
         }
     }
 
+    /// Whether the client has given up before the write was listed.
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_abandoned && !self.is_confirmed
+    }
+
+    /// Whether the replicas copy the payload from the submitter.
+    pub fn has_staged_payload(&self) -> bool {
+        self.upload.as_ref().is_some_and(|upload| upload.get_inline_content().is_none())
+    }
+
+    /// The hash of the client's idempotency key.
+    pub fn get_client_key(&self) -> Option<[u8; 16]> {
+        let key = self.record.idempotency_key;
+        self.reserved_key.or((!key.is_generated).then_some(key.key))
+    }
+
     pub fn get_payload_bytes(&self) -> u64 {
         self.upload.as_ref().map_or(self.declared_bytes, |upload| upload.size_bytes)
     }
@@ -119,31 +156,39 @@ pub(super) enum WriteStatus {
     Duplicate(RequestId),
     /// A held write that no earlier write blocks, with the last registered task.
     Held(Option<TaskUid>),
-    /// Replaces `Duplicate` from `ARRIVAL_ORDER_VERSION` on.
+    /// The `Duplicate` of release 0.3.0.
     Joined(RequestId, RetryDelay),
+}
+
+/// A client's idempotency key, for a write to `index_uid` or, if that is `None`, to any index.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ClientKey {
+    pub key: [u8; 16],
+    pub authorizing_key_uid: Option<String>,
+    pub index_uid: Option<String>,
+}
+
+impl ClientKey {
+    pub fn new(
+        header: &str,
+        authorizing_key_uid: Option<String>,
+        index_uid: Option<String>,
+    ) -> Self {
+        Self { key: compute_hash(header.as_bytes()), authorizing_key_uid, index_uid }
+    }
+}
+
+pub(super) fn compute_hash(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+pub(super) fn compute_max_store_duration(size_bytes: u64) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / MIN_STORE_BYTES_PER_SECOND)
 }
 
 /// How often a submitter repeats a queued write. The leader closes it after a silent lease period.
 pub(super) fn get_poll_interval(config: &ClusterConfig) -> Duration {
     config.replica.lease_duration / 8
-}
-
-pub(super) fn build_inversion_error() -> ApiError {
-    let message = "The write was not registered, because it reached the leader after a later write \
-                   to the same documents or index, which it would have reverted.";
-    ApiError::new(ErrorCode::NoQuorum, message)
-}
-
-pub(super) fn build_slow_submitter_error() -> ApiError {
-    let message = "The write was not registered, because the node that received it responds slowly \
-                   to the leader, and other writes were waiting for it. Retry on another node.";
-    ApiError::new(ErrorCode::NoQuorum, message)
-}
-
-pub(super) fn build_clock_drift_error() -> ApiError {
-    let message = "The write was not registered, because the clocks of its node and of the leader \
-                   have begun to drift apart, so its position among other writes is unknown. Retry it.";
-    ApiError::new(ErrorCode::NoQuorum, message)
 }
 
 pub(super) fn build_abandoned_error() -> ApiError {

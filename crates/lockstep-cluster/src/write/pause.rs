@@ -9,7 +9,7 @@ use std::time::Duration;
 use lockstep_runtime::Clock;
 use parking_lot::Mutex;
 
-use super::arrival_time::MAX_CONCURRENT_INTERVAL;
+use super::arrival::MAX_CONCURRENT_INTERVAL;
 
 /// A write that is not yet in the log is refused after waiting this long in a paused process.
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);

@@ -2,7 +2,8 @@
 
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 
-use crate::{ApiKeyChange, ApiKeyIdentity, Command, KEY_IDENTITY_VERSION, Reply, TaskState};
+use crate::api_keys::KEY_IDENTITY_VERSION;
+use crate::{ApiKeyChange, ApiKeyIdentity, Reply, TaskState};
 
 /// Covers the key changes that can commit while one of them is being retried.
 const MAX_RECENT_REPLY_COUNT: usize = 256;
@@ -20,27 +21,6 @@ impl TaskState {
         match self.api_keys.get(&key.uid) {
             Some(current) if current.created_at == key.created_at => Ok(()),
             _ => Err(build_deleted_key_error()),
-        }
-    }
-
-    /// The leader calls it before it proposes `command`. Below [`KEY_IDENTITY_VERSION`], members look
-    /// up only the uid of its key, so a deleted key gets the empty uid, which no later key can have.
-    pub fn invalidate_deleted_key(&self, command: &mut Command) {
-        let (uid, key) = match command {
-            Command::RegisterTask(record) => {
-                (&mut record.authorizing_key_uid, &record.authorizing_key)
-            }
-            Command::UpdateApiKey { authorizing_key_uid, authorizing_key, .. } => {
-                (authorizing_key_uid, &*authorizing_key)
-            }
-            _ => return,
-        };
-        // A new leader may not yet have applied the creation of `key`.
-        let is_deleted = |key: &ApiKeyIdentity| {
-            key.created_at <= self.last_timestamp() && self.check_key_exists(key).is_err()
-        };
-        if self.cluster_version() < KEY_IDENTITY_VERSION && key.as_ref().is_some_and(is_deleted) {
-            *uid = Some(String::new());
         }
     }
 }

@@ -26,8 +26,8 @@ use crate::idempotency::IdempotencyTable;
 use crate::table::{StoredTable, Table};
 use crate::write_queue::WriteQueue;
 use crate::{
-    ApiKey, Backups, Command, DecodeError, LogPosition, RecordChange, ReplayBatch, ReplayTask,
-    Reply, Retention,
+    ApiKey, Backups, Command, DecodeError, LeaderTime, LogPosition, RecordChange, ReplayBatch,
+    ReplayTask, Reply, Retention,
 };
 
 /// The first byte of a record key names its table.
@@ -63,6 +63,9 @@ pub(crate) struct Header {
     /// `enqueued_at` of the first task, and of the last task below the retention floor. 0 if unknown.
     pub first_enqueued_at: TimestampMicros,
     pub floor_enqueued_at: TimestampMicros,
+    /// `TaskArrival::max_leader_time` of the last task, and of the last one below the retention floor.
+    pub max_arrival_time: LeaderTime,
+    pub floor_arrival_time: Option<LeaderTime>,
     /// The term, the uid and `enqueued_at` of the first task of each recent term.
     #[serde(skip_serializing_if = "VecDeque::is_empty")]
     pub term_starts: VecDeque<(u64, TaskUid, TimestampMicros)>,
@@ -227,6 +230,7 @@ impl TaskState {
         }
         state.tasks.rebuild_postings();
         state.idempotency.rebuild_index();
+        state.write_queue.rebuild_indexes();
         retention::rebuild_retained_payloads(&mut state);
         Ok(state)
     }

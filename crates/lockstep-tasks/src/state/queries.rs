@@ -7,9 +7,9 @@ use lockstep_types::{
 };
 
 use crate::{
-    ApiKey, Batch, BatchListing, IdempotencyKey, LogPosition, MemberRetention, Page, PageRequest,
-    PayloadStatus, QueuedWrite, ReplayBatch, ReplayTask, RequestId, Retention, Task, TaskFilter,
-    TaskState, TaskSummary,
+    ApiKey, Batch, BatchListing, IdempotencyKey, LeaderTime, LogPosition, MemberRetention, Page,
+    PageRequest, PayloadStatus, QueuedWrite, ReplayBatch, ReplayTask, RequestId, Retention, Task,
+    TaskFilter, TaskState, TaskSummary,
 };
 
 /// From this cluster version on, each API key has its own space of idempotency keys.
@@ -21,11 +21,6 @@ const FIRST_CLUSTER_VERSION: u32 = 2;
 impl TaskState {
     pub fn get_task(&self, uid: TaskUid) -> Option<Task> {
         self.tasks.get_task(uid)
-    }
-
-    /// The newest task of the history whose uid is at most `uid`.
-    pub fn get_task_at_or_before(&self, uid: TaskUid) -> Option<Task> {
-        self.tasks.get_task_at_or_before(uid)
     }
 
     /// A batch exists as long as one of its tasks does.
@@ -123,6 +118,31 @@ impl TaskState {
     /// Retained replay records from `first_uid` on, batched or not.
     pub fn get_replay_tasks_from(&self, first_uid: TaskUid) -> impl Iterator<Item = &ReplayTask> {
         self.replay_tasks.range(first_uid..).map(|(_, task)| task)
+    }
+
+    /// No registered write has arrived after this time, which has passed.
+    pub fn max_arrival_time(&self) -> LeaderTime {
+        self.header.max_arrival_time
+    }
+
+    /// Returns the newest tasks below `end_uid` for which `is_recent` holds, newest first. It gets
+    /// `TaskArrival::max_leader_time` and `enqueued_at`. `None` if retention may have dropped one.
+    pub fn list_recent_tasks(
+        &self,
+        end_uid: TaskUid,
+        is_recent: impl Fn(Option<LeaderTime>, TimestampMicros) -> bool,
+    ) -> Option<Vec<&ReplayTask>> {
+        let mut tasks = Vec::new();
+        for (_, task) in self.replay_tasks.range(..end_uid).rev() {
+            if !is_recent(task.arrival.map(|arrival| arrival.max_leader_time), task.enqueued_at) {
+                return Some(tasks);
+            }
+            tasks.push(task);
+        }
+        let header = &self.header;
+        let is_truncated = header.retention.floor.is_some()
+            && is_recent(header.floor_arrival_time, header.floor_enqueued_at);
+        (!is_truncated).then_some(tasks)
     }
 
     /// A time at or before which task `uid` was enqueued, even if it has left the history.
@@ -269,6 +289,13 @@ impl TaskState {
                 index_uid.is_some_and(|uid| self.idempotency.is_used_on_index(shared_key, uid));
             if is_own { Err(error) } else { Ok(None) }
         })
+    }
+
+    /// Whether a task may have the idempotency key with the hash `key` from this sender.
+    pub fn has_client_key(&self, key: [u8; 16], authorizing_key_uid: Option<&str>) -> bool {
+        let key = IdempotencyKey { key, request_hash: [0; 16], is_generated: false };
+        let keys = [key.scope_to_api_key(authorizing_key_uid), key];
+        keys.iter().any(|key| self.find_idempotent_task(key) != Ok(None))
     }
 
     pub fn is_write_queued(&self, id: RequestId) -> bool {

@@ -160,7 +160,8 @@ impl TaskState {
             self.header.term = payload.id.term.max(self.header.term);
             retain_payload(self, payload);
         }
-        self.replay_tasks.insert(replay.uid, replay);
+        // The restored cluster may use the terms of the archive again.
+        self.replay_tasks.insert(replay.uid, ReplayTask { arrival: None, ..replay });
     }
 
     pub fn replace_api_keys(&mut self, keys: Vec<ApiKey>) {

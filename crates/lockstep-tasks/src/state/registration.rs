@@ -7,8 +7,8 @@ use serde_json::json;
 use super::api_keys::check_authorizing_key;
 use super::retention::{close_payload_id, retain_payload};
 use crate::{
-    PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskFilter, TaskOperation, TaskState,
-    TaskStatus, TaskSummary,
+    ArrivalBound, LeaderTime, PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskArrival,
+    TaskFilter, TaskOperation, TaskState, TaskStatus, TaskSummary,
 };
 
 /// The first cluster version in which every member records `Header::term_starts`.
@@ -32,6 +32,14 @@ fn record_term_start(state: &mut TaskState, uid: TaskUid, enqueued_at: Timestamp
         }
         starts.push_back((term, uid, enqueued_at));
     }
+}
+
+fn record_arrival(state: &mut TaskState, latest: Option<ArrivalBound>) -> Option<TaskArrival> {
+    // A task without a bound is later than every time of an earlier term.
+    let time = latest.map_or(LeaderTime::from_term_start(state.header.term), |it| it.leader_time);
+    let max_leader_time = time.max(state.header.max_arrival_time);
+    state.header.max_arrival_time = max_leader_time;
+    latest.map(|latest| TaskArrival { latest, max_leader_time })
 }
 
 pub(super) fn register_task(
@@ -107,6 +115,7 @@ pub(super) fn register_task(
     if let Some(payload) = record.payload {
         retain_payload(state, payload);
     }
+    let arrival = record_arrival(state, record.latest_arrival);
     state.replay_tasks.insert(
         uid,
         ReplayTask {
@@ -119,7 +128,7 @@ pub(super) fn register_task(
             deleted_task_uids,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
-            arrived_at: record.arrived_at,
+            arrival,
             changes_version_attribute: record.changes_version_attribute,
             client_key: Some(stored_key).filter(|key| !key.is_generated).map(Box::new),
         },

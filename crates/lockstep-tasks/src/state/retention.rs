@@ -48,6 +48,7 @@ fn release_batch(state: &mut TaskState, batch_uid: BatchUid) {
     for uid in batch.first_task_uid..=batch.last_task_uid {
         let task = state.replay_tasks.remove(&uid).expect("a retained batch has all its tasks");
         state.header.floor_enqueued_at = task.enqueued_at;
+        state.header.floor_arrival_time = task.arrival.map(|arrival| arrival.max_leader_time);
         if let Some(payload) = task.payload {
             release_payload(state, payload);
         }

@@ -208,6 +208,8 @@ mod tests {
             submitter: "n1".into(),
             queued_at: 0,
             first_unchecked_uid: None,
+            earliest_arrival: None,
+            latest_arrival: None,
         }));
         let commands = [
             (listing, true),

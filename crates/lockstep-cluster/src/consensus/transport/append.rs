@@ -9,6 +9,7 @@ use std::task::{Poll, ready};
 
 use futures::future::FutureExt;
 use futures::stream::{self, BoxStream, FuturesOrdered, Stream, StreamExt};
+use lockstep_tasks::LeaderTime;
 use openraft::LogIdOptionExt;
 use openraft::errors::RPCError;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
@@ -54,6 +55,9 @@ struct AppendEntries {
     /// Sent while the target is unverified.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     introduction: Option<Introduction>,
+    /// Sent once the leader has committed an entry of its term.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    leader_time: Option<LeaderTime>,
 }
 
 /// The serializable form of [`AppendResult`].
@@ -82,8 +86,12 @@ async fn handle_append(
     raft: Raft,
     message: AppendEntries,
 ) -> Result<AppendReply, Rejection> {
-    let AppendEntries { request, acknowledged, is_pipelined, history, introduction } = message;
-    let Context { config, stores, quorum, .. } = &*context;
+    let AppendEntries { request, acknowledged, is_pipelined, history, introduction, leader_time } =
+        message;
+    let Context { config, stores, quorum, leader_clock, .. } = &*context;
+    if let Some(time) = leader_time {
+        leader_clock.record_sample(time);
+    }
     let expected_indexes = request.prev_log_id.next_index()..;
     if request.entries.iter().zip(expected_indexes).any(|(e, index)| e.log_id.index != index) {
         return Err(Rejection::InvalidMessage);
@@ -233,12 +241,14 @@ impl Replicator {
             true => context.config.raft.leader_lease,
             false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
         };
+        let has_commit = request.leader_commit.is_some_and(|id| id.leader_id.term == term);
         let message = AppendEntries {
             request,
             acknowledged,
             is_pipelined,
             history: acknowledged.is_none().then(|| History::from_log(context, term)).flatten(),
             introduction: context.quorum.get_introduction(peer.id),
+            leader_time: has_commit.then(|| context.leader_clock.read_own_time(term)),
         };
         let Received { reply, process, sent } = peer.send_message(message, timeout).await?;
         let matched = match reply {

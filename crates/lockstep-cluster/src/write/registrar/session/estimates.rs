@@ -3,120 +3,152 @@
 //! An estimate reads the leader's published version. A small update of documents that a pending
 //! feed or swap brings into the index would otherwise be indexed by every applier, unprepared.
 
-use lockstep_tasks::{Reply, RequestId, TaskType};
+use std::collections::BTreeSet;
+
+use lockstep_tasks::{Reply, TaskType};
 use lockstep_types::TaskUid;
 use tokio::time::Instant;
 
 use super::Session;
 use crate::apply::TaskCost;
-use crate::write::entry::{Entry, Listing, Stage, Work};
+use crate::write::registrar::entry::{Entry, Listing, WriteState};
+use crate::write::registrar::order::Position;
 
 /// A proposed write that can raise the cost of others, and is not in the published version.
 struct PendingChange {
-    id: RequestId,
+    position: Position,
     index_uids: Vec<String>,
-    /// Whether a write that is not in the logged queue waits for it too.
-    delays_unlisted: bool,
+    /// If set, it delays only the later listed writes below this position.
+    delayed_end: Option<Position>,
     /// Its uid, and the deadline for its application, once it is registered.
     registration: Option<(TaskUid, Instant)>,
+    is_rejected: bool,
+    waiters: BTreeSet<Position>,
 }
 
 #[derive(Default)]
 pub(super) struct PendingChanges {
     /// In log order.
     changes: Vec<PendingChange>,
+    /// The number of changes that have left `changes`.
+    revision: u64,
     /// The common deadline of all medium feeds that finish before the leader applies them, so that a
     /// slow leader delays the queue once. It is cleared when the queue is empty and the leader is current.
     lag_deadline: Option<Instant>,
 }
 
 impl PendingChanges {
-    /// Invalidates the estimates that depend on the write at `offset`, which is being proposed.
-    pub fn record_proposal(&mut self, works: &mut [&mut Work], offset: usize) {
-        let submission = works[offset].submission.clone().expect("it is being proposed");
-        let (id, index_uids) = (submission.request_id, &submission.index_uids);
+    /// `next_position` is above that of every write so far.
+    pub fn record_proposal(&mut self, entry: &Entry, position: Position, next_position: Position) {
+        let submission = entry.get_submission();
         // Only a queued write can fall behind so many medium feeds that they add up to a large one.
-        let delays_unlisted = match (submission.record.operation.task_type(), works[offset].cost) {
-            (TaskType::IndexSwap | TaskType::IndexUpdate, _) | (_, TaskCost::Large) => true,
-            (TaskType::DocumentAdditionOrUpdate, TaskCost::Medium) => false,
+        let delayed_end = match (submission.record.operation.task_type(), entry.estimate.cost) {
+            (TaskType::IndexSwap | TaskType::IndexUpdate, _) | (_, TaskCost::Large) => None,
+            (TaskType::DocumentAdditionOrUpdate, TaskCost::Medium) => Some(next_position),
             _ => return,
         };
-        for (other_offset, work) in works.iter_mut().enumerate() {
-            // Later writes never extend a wait, so they cannot starve this one.
-            let must_wait = match delays_unlisted {
-                true => other_offset > offset || work.awaited_change.is_none(),
-                false => other_offset > offset && work.listing != Listing::Unlisted,
-            };
-            if must_wait && work.has_estimate_for(index_uids) {
-                work.awaited_change = Some(id);
+        let (index_uids, (registration, is_rejected, waiters)) =
+            (submission.index_uids.clone(), Default::default());
+        self.changes.push(PendingChange {
+            position,
+            index_uids,
+            delayed_end,
+            registration,
+            is_rejected,
+            waiters,
+        });
+    }
+
+    /// Takes the `reply` to the `RegisterTask` of the write at `position`.
+    pub fn record_reply(&mut self, position: Position, reply: &Reply, deadline: Instant) {
+        for change in self.changes.iter_mut().filter(|change| change.position == position) {
+            match reply {
+                Reply::Task(task) => change.registration = Some((task.uid, deadline)),
+                _ => change.is_rejected = true,
             }
         }
-        let index_uids = index_uids.clone();
-        self.changes.push(PendingChange { id, index_uids, delays_unlisted, registration: None });
     }
 
-    /// Takes the `reply` to the `RegisterTask` of write `id`.
-    pub fn record_reply(&mut self, id: RequestId, reply: &Reply, deadline: Instant) {
-        let is_proposal = |change: &PendingChange| change.id == id && change.registration.is_none();
-        let Some(offset) = self.changes.iter().position(is_proposal) else { return };
-        match reply {
-            Reply::Task(task) => self.changes[offset].registration = Some((task.uid, deadline)),
-            _ => drop(self.changes.remove(offset)),
-        }
-    }
-
-    /// Returns the last change that invalidates the estimate of a write that has just arrived.
-    pub fn find_awaited_change(&self, work: &Work) -> Option<RequestId> {
-        let mut changes = self.changes.iter().filter(|change| change.delays_unlisted);
-        changes.rfind(|change| work.has_estimate_for(&change.index_uids)).map(|change| change.id)
-    }
-}
-
-impl Work {
-    /// Whether `cost` depends on the content of one of `index_uids`, and is not yet acted on.
-    fn has_estimate_for(&self, index_uids: &[String]) -> bool {
-        let Some(submission) = &self.submission else { return false };
-        self.cost != TaskCost::Large
-            && !self.has_preparation()
-            && submission.get_index_operation().is_some_and(|it| it.has_write_set())
-            && submission.index_uids.iter().any(|uid| index_uids.contains(uid))
-            && submission.upload.as_ref().is_some_and(|it| it.get_inline_content().is_some())
+    pub fn has_waiters(&self) -> bool {
+        self.changes.iter().any(|change| !change.waiters.is_empty())
     }
 }
 
 impl Session<'_> {
-    /// Estimates the writes whose `awaited_change` is applied, rejected or past its deadline.
-    pub(super) fn refresh_estimates(&mut self) {
+    pub(super) fn estimate_cost(&mut self, position: Position) {
+        let entry = self.entries.get_mut(&position).expect("the write is pending");
+        let cost = entry.get_submission().estimate_cost(&self.registrar.preparer);
+        entry.estimate.revision = self.pending_changes.revision;
+        if cost > entry.estimate.cost {
+            entry.estimate.cost = cost;
+            if matches!(entry.state, WriteState::Ready) {
+                entry.state = WriteState::Unprepared;
+            }
+        }
+    }
+
+    /// Returns whether the write's cost is final. Only an unobstructed write is estimated again.
+    pub(super) fn refresh_estimate(&mut self, position: Position, is_unobstructed: bool) -> bool {
+        let entry = self.entries.get_mut(&position).expect("the write is pending");
+        let submission = entry.get_submission().clone();
+        let depends_on_index = entry.estimate.cost != TaskCost::Large
+            && !entry.has_preparation()
+            && submission.get_index_operation().is_some_and(|it| it.has_write_set())
+            && submission.upload.is_some()
+            && !submission.has_staged_payload();
+        if !depends_on_index {
+            return true;
+        }
+        let change = self.pending_changes.changes.iter_mut().rfind(|change| {
+            let is_delaying = match change.delayed_end {
+                Some(end) => {
+                    (change.position..end).contains(&position) && entry.listing != Listing::Unlisted
+                }
+                // Later writes delay this one once, so they cannot starve it.
+                None => {
+                    change.position < position
+                        || !entry.estimate.has_waited
+                        || change.waiters.contains(&position)
+                }
+            };
+            is_delaying && change.index_uids.iter().any(|uid| submission.index_uids.contains(uid))
+        });
+        if let Some(change) = change {
+            if is_unobstructed || entry.listing == Listing::Unlisted {
+                change.waiters.insert(position);
+            }
+            entry.estimate.has_waited |= is_unobstructed && change.position > position;
+            return false;
+        }
+        if is_unobstructed && entry.estimate.revision != self.pending_changes.revision {
+            self.estimate_cost(position);
+        }
+        true
+    }
+
+    /// Removes the changes that are applied, rejected or past their deadline.
+    pub(super) fn remove_applied_changes(&mut self) {
         let (preparer, consensus) = (&self.registrar.preparer, &self.registrar.context.consensus);
-        let PendingChanges { changes, lag_deadline } = &mut self.pending_changes;
+        let PendingChanges { changes, revision, lag_deadline } = &mut self.pending_changes;
         let get_finished_uid =
             || consensus.read_state(|state| Some(state.last_finished_position()?.task_uid));
         lag_deadline.take_if(|_| {
-            self.entries.iter().all(|entry| entry.work.listing == Listing::Unlisted)
+            self.listed_count == 0
                 && get_finished_uid().is_none_or(|uid| !preparer.is_task_pending(uid))
         });
-        changes.retain(|change| {
-            change.registration.is_none_or(|(uid, deadline)| {
+        let is_finished = |change: &mut PendingChange| {
+            let is_pending = change.registration.is_none_or(|(uid, deadline)| {
                 Instant::now() < deadline
                     && preparer.is_task_pending(uid)
-                    && (change.delays_unlisted
+                    && (change.delayed_end.is_none()
                         || get_finished_uid() < Some(uid)
                         || Instant::now() < *lag_deadline.get_or_insert(deadline))
-            })
-        });
-        for Entry { position, work } in &mut self.entries {
-            let is_finished = |id: &mut RequestId| changes.iter().all(|change| change.id != *id);
-            if work.awaited_change.take_if(is_finished).is_none() || position.is_proposed {
-                continue;
-            }
-            let submission = work.submission.as_ref().expect("it has an estimate");
-            let cost = submission.estimate_cost(preparer);
-            if cost > work.cost {
-                (work.cost, position.is_slow) = (cost, true);
-                if matches!(work.stage, Stage::Ready) {
-                    work.stage = Stage::Unprepared;
-                }
-            }
+            });
+            change.is_rejected || !is_pending
+        };
+        for change in changes.extract_if(.., is_finished) {
+            *revision += 1;
+            change.waiters.into_iter().for_each(|position| self.order.wake_write(position));
         }
     }
 }

@@ -1,340 +1,284 @@
-//! One pass over the writes of a session: it proposes, lists, stores and prepares what it can.
+//! Advances the runnable writes of a session: it proposes, lists, stores and prepares what it can.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{AbortHandle, FutureExt, abortable};
-use lockstep_payload::PayloadError;
 use lockstep_tasks::{
-    Command, MAX_QUEUED_WRITE_COUNT, TaskType, UpdateRetention, build_closed_write_error,
+    Command, MAX_QUEUED_WRITE_COUNT, QueuedWrite, RegisterTask, TaskState, TaskType,
+    UpdateRetention, build_closed_write_error,
 };
-use lockstep_types::TimestampMicros;
-use tokio::time::{Instant, timeout_at};
+use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
+use tokio::time::Instant;
 
-use super::{DEAD_SUBMITTER_TIMEOUT, JobResult, Proposal, Session, build_queue_full_error};
-use crate::apply::TaskCost;
-use crate::write::entry::{Entry, JobHandle, Listing, Stage};
-use crate::write::messages::{
-    Intent, WriteStatus, build_abandoned_error, build_slow_submitter_error,
-};
-use crate::write::order::{Decision, Scope, WriteSetState, decide_writes};
+use super::{Proposal, Session};
+use crate::write::messages::{WriteStatus, build_abandoned_error};
+use crate::write::registrar::conflicts::WriteSetState;
+use crate::write::registrar::entry::{Confirmation, Doubt, Entry, Listing, WriteState};
+use crate::write::registrar::order::{Obstacles, Phase, Position, Wait};
 
 /// The delay of the next pass while a batch or a registration is being held back.
 const PACING_INTERVAL: Duration = Duration::from_millis(2);
 
-/// After this many repeated preparations a write keeps its stale one, so that it cannot starve.
-const MAX_RESTART_COUNT: u32 = 3;
+/// How long a new leader waits for the submitter of a write that an earlier leader listed.
+const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same if that submitter has long been dead. A retry on another node may have joined the write.
+const DEAD_SUBMITTER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The jobs of listed writes that run at once, oldest write first. A new leader would otherwise
-/// store a thousand payloads together, all of which would time out.
-const MAX_LISTED_STORE_COUNT: usize = 32;
-const MAX_WRITE_SET_READ_COUNT: usize = 16;
+/// An unlisted write delays all later writes to its index. Once a ready one has waited this long, its
+/// predecessors are listed, and then delay only the writes that conflict with them. A load that slows
+/// all writes alike therefore lists none.
+const MAX_UNLISTED_DELAY: Duration = Duration::from_millis(50);
+/// The same for a write that waits for its own write set, as all do behind a busy applier.
+const MAX_UNLISTED_READ_DELAY: Duration = Duration::from_secs(1);
 
-/// How many more jobs of each kind may start in this pass.
-struct JobAllowance {
-    store_count: usize,
-    read_count: usize,
-    /// The free positions in the logged queue.
-    listing_count: usize,
+/// What all writes of one pass have in common.
+struct Pass {
+    now: Instant,
+    timestamp: TimestampMicros,
+    is_throttled: bool,
 }
 
-impl JobAllowance {
-    fn new(entries: &[Entry]) -> Self {
-        let count_entries =
-            |predicate: fn(&Entry) -> bool| entries.iter().filter(|entry| predicate(entry)).count();
-        let store_count = count_entries(|Entry { work, .. }| {
-            work.listing != Listing::Unlisted && matches!(work.stage, Stage::Storing(..))
-        });
-        let read_count =
-            count_entries(|entry| matches!(entry.position.write_set, WriteSetState::Reading));
-        let listed_count = count_entries(|entry| entry.work.listing != Listing::Unlisted);
-        Self {
-            listing_count: MAX_QUEUED_WRITE_COUNT.saturating_sub(listed_count),
-            store_count: MAX_LISTED_STORE_COUNT.saturating_sub(store_count),
-            read_count: MAX_WRITE_SET_READ_COUNT.saturating_sub(read_count),
+/// What makes a write runnable again, apart from its attempts, jobs and log entries.
+#[derive(Default)]
+pub(super) struct Wakeup {
+    wait: Option<Wait>,
+    time: Option<Instant>,
+}
+
+impl Wakeup {
+    /// Keeps the first wait. Returns whether there is a write to wait for.
+    pub fn add_write(&mut self, position: Option<Position>) -> bool {
+        self.wait = self.wait.or(position.map(|position| Wait { position, is_blocking: false }));
+        position.is_some()
+    }
+
+    /// Returns whether `time` is still to come.
+    pub fn add_time(&mut self, time: Instant) -> bool {
+        let is_future = time > Instant::now();
+        if is_future {
+            self.time = Some(self.time.map_or(time, |other| other.min(time)));
         }
+        is_future
     }
 }
 
-impl<'a> Session<'a> {
+impl Session<'_> {
     /// Returns the time after which the next pass is due, even if nothing happens.
     pub(super) fn schedule_writes(&mut self) -> Duration {
-        let (config, context) = (&self.registrar.config, &self.registrar.context);
-        let timestamp = context.clock.get_write_time_micros();
-        self.refuse_expired_writes();
-        self.refresh_estimates();
-        let next_timer_at = self.expire_timers();
-        let is_throttled = self.pacer.is_throttled(self.registrar.preparer.count_unapplied_tasks());
-        let decisions = self.propose_ready_writes(timestamp, is_throttled);
-        let mut allowance = JobAllowance::new(&self.entries);
-        let mut refusals = Vec::new();
-        for (offset, decision) in decisions.into_iter().enumerate() {
-            let Entry { position, work } = &self.entries[offset];
-            if position.is_proposed || work.listing == Listing::Closing {
-                continue;
-            }
-            if work.listing == Listing::Unlisted
-                && !decision.is_deferred
-                && (position.is_slow || decision.is_blocked)
-            {
-                if allowance.listing_count == 0 {
-                    refusals.push((offset, build_queue_full_error()));
-                    continue;
+        let (registrar, now) = (self.registrar, Instant::now());
+        let is_throttled = self.pacer.is_throttled(registrar.preparer.count_unapplied_tasks());
+        let pass = Pass { now, timestamp: registrar.context.clock.get_time_micros(), is_throttled };
+        self.expire_tasks(now);
+        self.remove_applied_changes();
+        while self.timers.first().is_some_and(|(time, _)| *time <= now) {
+            self.order.wake_write(self.timers.pop_first().expect("it has a first timer").1);
+        }
+        if !is_throttled {
+            std::mem::take(&mut self.throttled)
+                .into_iter()
+                .for_each(|it| self.order.wake_write(it));
+        }
+        while let Some(position) = self.order.take_runnable_write() {
+            let mut wakeup = Wakeup::default();
+            match self.advance_write(position, &pass, &mut wakeup) {
+                Ok(()) => {
+                    self.order.set_wait(position, wakeup.wait);
+                    self.set_timer(position, wakeup.time);
                 }
-                let passed_ids = self.list_passed_writes(offset);
-                let (queued_at, first_uid) = self.get_listing_order(offset, &passed_ids, timestamp);
-                let Entry { position, work } = &mut self.entries[offset];
-                let write = work
-                    .build_queued_write(queued_at, first_uid)
-                    .expect("it arrived in this session");
-                work.listing = Listing::Proposed;
-                allowance.listing_count -= 1;
-                work.listed_at = Some(context.get_time());
-                work.store_deadline.take_if(|_| matches!(work.stage, Stage::Unstored(_)));
-                self.commands
-                    .push((Command::QueueWrite(write.into()), Proposal::Queue(position.id)));
-                self.log_position(offset, &passed_ids);
+                Err(error) => self.refuse_write(position, error),
             }
-            if decision.has_waiters && self.record_waiter(offset) {
-                refusals.push((offset, build_slow_submitter_error()));
-                continue;
-            }
-            self.advance_write(offset, decision, &mut allowance);
         }
-        for (offset, error) in refusals.into_iter().rev() {
-            self.refuse_write(offset, error);
-        }
-        self.run_maintenance();
+        self.run_maintenance(now);
         let unfinished_count =
-            context.consensus.read_state(|state| state.count_unfinished_batches());
+            registrar.context.consensus.read_state(TaskState::count_unfinished_batches);
         for _ in 0..self.pacer.take_due_batches(unfinished_count) {
-            self.commands.push((self.registrar.build_start_batch(timestamp), Proposal::Other));
+            self.commands.push((registrar.build_start_batch(pass.timestamp), Proposal::Other));
         }
-        let delay = match self.entries.is_empty() {
-            _ if is_throttled || self.pacer.unbatched_task_count > 0 => PACING_INTERVAL,
-            _ if self.entries.iter().any(|it| it.work.awaited_change.is_some()) => PACING_INTERVAL,
-            false => config.raft.heartbeat_interval,
-            true => config.maintenance_interval,
-        };
-        next_timer_at.map_or(delay, |time| delay.min(time - Instant::now()))
+        let is_pacing = is_throttled
+            || self.pacer.unbatched_task_count > 0
+            || self.pending_changes.has_waiters();
+        let delay = if is_pacing { PACING_INTERVAL } else { registrar.config.maintenance_interval };
+        self.timers.first().map_or(delay, |(time, _)| delay.min(*time - now))
     }
 
-    /// Ends the waits for earlier writes and for confirmations. Returns when the next one ends.
-    fn expire_timers(&mut self) -> Option<Instant> {
-        let now = Instant::now();
-        let timers = self.entries.iter_mut().flat_map(|Entry { position, work }| {
-            let deadline = work.pending_confirmation.map(|confirmation| confirmation.deadline);
-            position.is_sorting &= now < work.sorted_at;
-            position.is_slow |= deadline.is_some_and(|deadline| deadline <= now);
-            [position.is_sorting.then_some(work.sorted_at), deadline.filter(|_| !position.is_slow)]
-        });
-        timers.flatten().min()
-    }
-
-    fn refuse_expired_writes(&mut self) {
-        let now = Instant::now();
-        for offset in (0..self.entries.len()).rev() {
-            let Entry { position, work } = &self.entries[offset];
-            let is_orphaned = work.submission.is_none()
-                && now >= self.started_at + DEAD_SUBMITTER_TIMEOUT
-                && self.registrar.submitters.is_submitter_dead(position.id);
-            match work.listing {
-                Listing::Unlisted if self.registrar.pauses.has_paused_since(work.arrived_at) => {
-                    self.refuse_write(offset, build_abandoned_error());
-                }
-                Listing::Listed if now >= work.close_at || is_orphaned => {
-                    self.refuse_write(offset, build_closed_write_error());
-                }
-                _ => {}
-            }
+    pub(super) fn set_timer(&mut self, position: Position, time: Option<Instant>) {
+        let Some(entry) = self.entries.get_mut(&position) else { return };
+        if let Some(previous) = std::mem::replace(&mut entry.times.timer_at, time) {
+            self.timers.remove(&(previous, position));
         }
+        self.timers.extend(time.map(|time| (time, position)));
     }
 
-    fn propose_ready_writes(
+    /// Takes the next steps of a runnable write. An error refuses it.
+    fn advance_write(
         &mut self,
-        timestamp: TimestampMicros,
-        is_throttled: bool,
-    ) -> Vec<Decision> {
-        let (mut positions, mut works): (Vec<_>, Vec<_>) =
-            self.entries.iter_mut().map(|entry| (&mut entry.position, &mut entry.work)).unzip();
-        decide_writes(&mut positions, |offset| {
-            let Some(record) = works[offset].build_record(timestamp).filter(|_| !is_throttled)
-            else {
-                return false;
-            };
-            let id = record.request_id.expect("`build_record` sets the id");
-            if record.operation.task_type() == TaskType::SettingsUpdate {
-                let settings = works[offset].submission.clone().expect("it has a record");
-                for work in works.iter_mut().filter(|work| work.has_preparation()) {
-                    let other = work.submission.as_ref().expect("it is being prepared");
-                    if other.request_id != id
-                        && other.index_uids == settings.index_uids
-                        && work.restart_count < MAX_RESTART_COUNT
-                    {
-                        (work.stage, work.restart_count) =
-                            (Stage::Unprepared, work.restart_count + 1);
-                    }
-                }
-            }
-            self.pending_changes.record_proposal(&mut works, offset);
-            self.pacer.record_registration();
-            self.commands.push((Command::RegisterTask(record.into()), Proposal::Register(id)));
-            true
-        })
-    }
-
-    /// Starts the next job of a write that is neither proposed nor being closed.
-    fn advance_write(&mut self, offset: usize, decision: Decision, allowance: &mut JobAllowance) {
-        let is_first = !(decision.is_deferred || decision.is_blocked || decision.follows_proposal);
-        if decision.needs_write_set && allowance.read_count > 0 {
-            allowance.read_count -= usize::from(self.start_reading_write_set(offset));
+        position: Position,
+        pass: &Pass,
+        wakeup: &mut Wakeup,
+    ) -> Result<(), ApiError> {
+        if self.entries.get(&position).is_none_or(Entry::is_decided) {
+            self.start_reading_write_set(position, wakeup);
+            return Ok(());
         }
-        if is_first {
-            self.start_inversion_check(offset);
+        self.check_timeouts(position, wakeup)?;
+        let obstacles = self.order.find_obstacles(position);
+        wakeup.wait = obstacles.get_wait();
+        let is_unobstructed = wakeup.wait.is_none();
+        if self.entries[&position].submission.is_none() {
+            return Ok(());
         }
-        let is_listed = self.entries[offset].work.listing != Listing::Unlisted;
-        let needs_listing =
-            !is_listed && (decision.is_blocked || self.entries[offset].position.is_slow);
-        let is_check_deferred =
-            self.entries[offset].work.inversion_check.as_ref().is_some_and(|it| it.job.is_none());
-        match self.entries[offset].work.stage {
-            // It is deferred, and will be refused unless a position becomes free.
-            Stage::Unstored(_) if needs_listing && allowance.listing_count == 0 => {}
-            Stage::Unstored(_) if is_listed && allowance.store_count == 0 => {}
-            Stage::Unstored(start_at) if start_at <= Instant::now() => {
-                allowance.store_count -= usize::from(is_listed);
-                self.start_storing(offset);
+        self.start_reading_write_set(position, wakeup);
+        let is_checked = !self.entries[&position].awaits_submitter()
+            && !wakeup.add_write(self.check_inversion(position)?);
+        let has_estimate = self.refresh_estimate(position, is_unobstructed);
+        let entry = &self.entries[&position];
+        let is_ready =
+            matches!(entry.state, WriteState::Ready) && !entry.awaits_submitter() && has_estimate;
+        if is_ready && is_checked && is_unobstructed {
+            let epoch = entry.payload.map(|(_, epoch)| epoch);
+            if pass.is_throttled {
+                self.throttled.insert(position);
+            } else if !wakeup.add_write(self.order.find_proposal_of_other_epoch(position, epoch)) {
+                self.propose_write(position, pass.timestamp);
             }
-            Stage::Unprepared if self.entries[offset].work.awaited_change.is_some() => {}
-            // The check waits for a settings change, which needs the index that a preparation owns.
-            Stage::Unprepared if is_check_deferred => {}
-            Stage::Unprepared if is_first => self.start_preparing(offset, decision.has_waiters),
+            return Ok(());
+        }
+        if entry.listing == Listing::Unlisted
+            && self.needs_listing(position, obstacles, is_ready, pass.now, wakeup)
+        {
+            let is_full = self.listed_count >= MAX_QUEUED_WRITE_COUNT;
+            match obstacles.unlisted {
+                None if is_full => return Err(build_queue_full_error()),
+                None => self.list_write(position, pass.timestamp),
+                // It is refused unless a position becomes free, so its payload is not stored.
+                Some(_) if is_full => return Ok(()),
+                Some(_) => {}
+            }
+        }
+        self.check_submitter_delay(position, wakeup)?;
+        let entry = &self.entries[&position];
+        let mut is_first =
+            || is_unobstructed && !wakeup.add_write(self.order.find_proposal(position));
+        match entry.state {
+            WriteState::Unprepared if has_estimate && is_checked && is_first() => {
+                self.start_preparing(position, wakeup);
+            }
+            WriteState::Held if entry.listing == Listing::Listed && is_first() => {
+                let uid = self.registrar.context.consensus.read_state(TaskState::last_task_uid);
+                self.get_entry(position).send_outcome(&Ok(WriteStatus::Held(uid)));
+            }
+            WriteState::Unstored(start_at) if !wakeup.add_time(start_at) => {
+                self.start_storing(position)
+            }
             _ => {}
         }
-        let work = &mut self.entries[offset].work;
-        if work.needs_confirmation && work.listing == Listing::Listed {
-            work.request_confirmation(WriteStatus::Queued);
-        }
-        if is_first && work.intent == Intent::Hold && work.listing == Listing::Listed {
-            let uid = self.registrar.context.consensus.read_state(|state| state.last_task_uid());
-            work.send_outcome(&Ok(WriteStatus::Held(uid)));
-        }
+        Ok(())
     }
 
-    /// Returns whether the write may be prepared now. Large writes and settings changes of one index
-    /// are prepared and registered one after the other, because revalidating one against another
-    /// would take seconds in the applier.
-    fn acquire_index(&mut self, offset: usize, has_waiters: bool) -> bool {
-        let Entry { position, work } = &self.entries[offset];
-        let (scope, cost) = (position.scope, work.cost);
-        let Some(owner_offset) = self.entries.iter().position(|other| {
-            other.work.cost == TaskCost::Large
-                && other.work.has_preparation()
-                && other.position.index_uids == position.index_uids
-        }) else {
-            return true;
+    /// Fails if the write has waited in a pause of this process, or if its submitter is silent.
+    fn check_timeouts(&self, position: Position, wakeup: &mut Wakeup) -> Result<(), ApiError> {
+        let (registrar, entry) = (self.registrar, &self.entries[&position]);
+        let last_attempt_at = entry.times.last_attempt_at;
+        if entry.listing == Listing::Unlisted
+            && registrar.pauses.has_paused_since(entry.times.received_at)
+        {
+            return Err(build_abandoned_error());
+        }
+        let is_alive = match (entry.listing, entry.confirmation) {
+            _ if entry.submission.is_none() => {
+                wakeup.add_time(last_attempt_at + RESUBMISSION_TIMEOUT)
+                    && (wakeup.add_time(last_attempt_at + DEAD_SUBMITTER_TIMEOUT)
+                        || !registrar.submitters.is_submitter_dead(entry.id))
+                    && wakeup.add_time(Instant::now() + DEAD_SUBMITTER_TIMEOUT / 2)
+            }
+            // Its attempt has not been answered.
+            (Listing::Unlisted, Confirmation::Received) | (Listing::Proposed, _) => true,
+            _ => wakeup.add_time(last_attempt_at + registrar.config.replica.lease_duration),
         };
-        let owner = &mut self.entries[owner_offset];
-        if owner.position.is_proposed || cost != TaskCost::Large {
-            return !owner.position.is_proposed;
-        }
-        let must_yield = has_waiters
-            && scope != Scope::Settings
-            && owner.position.scope == Scope::Settings
-            && owner.work.restart_count == 0;
-        if must_yield {
-            owner.work.restart_count += 1;
-            owner.work.restart_storing();
-        }
-        must_yield
+        if is_alive { Ok(()) } else { Err(build_closed_write_error()) }
     }
 
-    pub(super) fn start_job(
+    /// Whether an unlisted write that cannot be proposed belongs in the logged queue.
+    fn needs_listing(
         &mut self,
-        offset: usize,
-        job: impl Future<Output = JobResult> + Send + 'a,
-    ) -> AbortHandle {
-        let id = self.entries[offset].position.id;
-        let (job, handle) = abortable(job.map(move |result| (id, result)));
-        self.jobs.push(job.boxed());
-        handle
-    }
-
-    fn start_storing(&mut self, offset: usize) {
-        let (context, work) = (&self.registrar.context, &mut self.entries[offset].work);
-        let submission = work.submission.clone().expect("a payload comes with its submission");
-        let id = self.payload_ids.issue_id(self.term);
-        let deadline = work.start_store_deadline(self.registrar.config.write_timeout);
-        let store = async move {
-            let (epoch, voter_sets) = context.consensus.read_state(|state| {
-                (state.membership_epoch(), Vec::from_iter(state.get_required_voter_sets()))
-            });
-            let upload = submission.upload.as_ref().expect("the write has a payload");
-            let may_use_reserve =
-                submission.record.operation.task_type() == TaskType::DocumentDeletion;
-            let store =
-                context.payloads.store_on_majority(id, upload, &voter_sets, may_use_reserve);
-            let timeout_error = || PayloadError::NoMajority("storing it timed out".into());
-            Ok((timeout_at(deadline, store).await.map_err(|_| timeout_error())??, epoch))
-        };
-        let handle = JobHandle(self.start_job(offset, store.map(JobResult::Stored)));
-        self.entries[offset].work.stage = Stage::Storing(id, handle);
-    }
-
-    fn start_preparing(&mut self, offset: usize, has_waiters: bool) {
-        if !self.acquire_index(offset, has_waiters) {
-            return;
-        }
-        let (preparer, work) = (&self.registrar.preparer, &self.entries[offset].work);
-        let submission = work.submission.clone().expect("a payload comes with its submission");
-        let (cost, (payload, _)) = (work.cost, work.payload.expect("the payload is stored"));
-        let prepare = async move {
-            let operation = submission.get_index_operation().expect("it has a payload");
-            JobResult::Prepared(preparer.prepare_on_replicas(operation, payload, cost).await)
-        };
-        self.entries[offset].work.stage =
-            Stage::Preparing(JobHandle(self.start_job(offset, prepare)));
-    }
-
-    /// Returns `false` while a large payload is still being stored.
-    fn start_reading_write_set(&mut self, offset: usize) -> bool {
-        let (preparer, Entry { position, work }) =
-            (&self.registrar.preparer, &mut self.entries[offset]);
-        let Some(submission) = work.submission.clone() else { return false };
-        let inline_content =
-            submission.upload.as_ref().and_then(|upload| upload.get_inline_content());
-        let payload = work.payload.map(|(payload, _)| payload);
-        if inline_content.is_none() && payload.is_none() {
+        position: Position,
+        obstacles: Obstacles,
+        is_ready: bool,
+        now: Instant,
+        wakeup: &mut Wakeup,
+    ) -> bool {
+        let needs_listing = self.entries[&position].is_slow()
+            || obstacles.listed.is_some_and(|conflict| conflict.is_certain)
+            || self.order.is_overdue(position);
+        if !(needs_listing || is_ready) {
             return false;
         }
-        position.write_set = WriteSetState::Reading;
-        let read = async move {
-            let content = match inline_content {
-                Some(content) => content,
-                None => preparer.read_payload(payload?).await.ok()?,
-            };
-            preparer.read_write_set(submission.get_index_operation()?, content).await
-        };
-        let read_when_current = async move {
-            // A registered task may set the primary key.
-            JobResult::WriteSetRead(match preparer.wait_for_registered_tasks().await {
-                true => WriteSetState::Read(read.await),
-                false => WriteSetState::Unread,
-            })
-        };
-        self.start_job(offset, read_when_current);
+        let write_set = &self.order.get_write(position).expect("it is pending").footprint.write_set;
+        let is_reading = matches!(write_set, WriteSetState::Reading) && !needs_listing;
+        let max_delay = if is_reading { MAX_UNLISTED_READ_DELAY } else { MAX_UNLISTED_DELAY };
+        let times = &mut self.get_entry(position).times;
+        if wakeup.add_time(*times.delayed_since.get_or_insert(now) + max_delay) {
+            return needs_listing;
+        }
+        self.order.mark_overdue(position);
         true
+    }
+
+    fn list_write(&mut self, position: Position, timestamp: TimestampMicros) {
+        let entry = self.entries.get_mut(&position).expect("the write is pending");
+        let submission = entry.get_submission();
+        let write = QueuedWrite {
+            request_id: entry.id,
+            index_uids: submission.index_uids.clone(),
+            task_type: submission.record.operation.task_type(),
+            payload_bytes: submission.get_payload_bytes(),
+            custom_metadata: submission.record.custom_metadata.clone(),
+            submitter: submission.submitter.clone(),
+            queued_at: timestamp,
+            first_unchecked_uid: Some(match entry.doubt {
+                Doubt::Open(..) => self.recent_tasks.get_first_uid(),
+                _ => TaskUid::MAX,
+            }),
+            earliest_arrival: Some(entry.earliest),
+            latest_arrival: self.order.get_write(position).map(|write| write.latest),
+        };
+        entry.listing = Listing::Proposed;
+        entry.times.store_deadline.take_if(|_| matches!(entry.state, WriteState::Unstored(_)));
+        self.listed_count += 1;
+        self.order.update_write(position, |write| write.phase = Phase::Listed);
+        self.commands.push((Command::QueueWrite(write.into()), Proposal::Queue(position)));
+    }
+
+    fn propose_write(&mut self, position: Position, timestamp: TimestampMicros) {
+        let entry = self.entries.get_mut(&position).expect("the write is pending");
+        let (submission, (payload, epoch)) = (entry.get_submission(), entry.payload.unzip());
+        let record = RegisterTask {
+            payload,
+            membership_epoch: epoch.unwrap_or(0),
+            timestamp,
+            latest_arrival: self.order.get_write(position).map(|write| write.latest),
+            changes_version_attribute: submission.changes_version_attribute,
+            request_id: Some(entry.id),
+            ..submission.record.clone()
+        };
+        entry.state = WriteState::Proposed;
+        self.pending_changes.record_proposal(entry, position, self.next_position);
+        if record.operation.task_type() == TaskType::SettingsUpdate {
+            self.invalidate_preparations(position);
+        }
+        self.order.update_write(position, |write| write.phase = Phase::Proposed(epoch));
+        self.pacer.record_registration();
+        self.commands.push((Command::RegisterTask(record.into()), Proposal::Register(position)));
     }
 
     /// Batches the tasks whose `StartBatch` was lost with an earlier leader, and closes payload ids
     /// that no write uses any more.
-    fn run_maintenance(&mut self) {
-        if Instant::now() < self.next_maintenance_at {
+    fn run_maintenance(&mut self, now: Instant) {
+        if now < self.next_maintenance_at {
             return;
         }
-        self.next_maintenance_at = Instant::now() + self.registrar.config.maintenance_interval;
-        let used_ids =
-            BTreeSet::from_iter(self.entries.iter().flat_map(|entry| entry.work.get_payload_id()));
+        self.next_maintenance_at = now + self.registrar.config.maintenance_interval;
+        let used_ids = BTreeSet::from_iter(self.entries.values().flat_map(Entry::get_payload_id));
         let closed_payloads = self.registrar.context.consensus.read_state(|state| {
             if self.proposals.is_empty() && self.commands.is_empty() {
                 self.pacer.unbatched_task_count = state.count_unbatched_tasks();
@@ -346,4 +290,12 @@ impl<'a> Session<'a> {
             self.commands.push((Command::UpdateRetention(update), Proposal::Other));
         }
     }
+}
+
+fn build_queue_full_error() -> ApiError {
+    let message = format!(
+        "The write was not registered: {MAX_QUEUED_WRITE_COUNT} writes are being prepared, or wait \
+         for one that changes the same documents. Retry later."
+    );
+    ApiError::new(ErrorCode::TooManyRequests, message)
 }

@@ -7,11 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lockstep_types::{ApiError, ErrorCode};
 use tokio::time::Instant;
 
 use super::Session;
-use crate::write::entry::{Entry, MIN_STORE_BYTES_PER_SECOND, Stage, Work};
-use crate::write::messages::{Intent, get_poll_interval};
+use super::schedule::Wakeup;
+use crate::write::messages::{compute_max_store_duration, get_poll_interval};
+use crate::write::registrar::entry::{Confirmation, Entry, WriteState};
+use crate::write::registrar::order::Position;
 
 /// A submitter's response is overdue after this time.
 const MAX_RESPONSE_TIME: Duration = Duration::from_millis(200);
@@ -29,49 +32,54 @@ pub(super) struct SubmitterDelay {
 pub(super) type SubmitterDelays = BTreeMap<String, SubmitterDelay>;
 
 impl Session<'_> {
-    /// Records that another write waits for the one at `offset`. Returns whether that one must give
-    /// up its position.
-    pub(super) fn record_waiter(&mut self, offset: usize) -> bool {
-        let (config, Entry { work, .. }) = (&self.registrar.config, &self.entries[offset]);
-        let Some(submission) = work.submission.as_ref().filter(|it| it.submitter != config.name)
-        else {
-            return false;
-        };
+    /// Fails if another write waits for this one, which must therefore give up its position.
+    pub(super) fn check_submitter_delay(
+        &mut self,
+        position: Position,
+        wakeup: &mut Wakeup,
+    ) -> Result<(), ApiError> {
+        let (config, entry) = (&self.registrar.config, &self.entries[&position]);
+        let submission = entry.get_submission();
+        if !self.order.is_blocking(position) || submission.submitter == config.name {
+            return Ok(());
+        }
         let now = Instant::now();
         self.submitter_delays.retain(|_, it| now - it.last_delayed_at < DELAY_HISTORY_DURATION);
         let delay = self.submitter_delays.get(&submission.submitter);
         let is_slow = delay.is_some_and(|delay| delay.total >= MAX_TOTAL_DELAY);
-        let Some(due_at) = find_response_time(work, get_poll_interval(config), is_slow) else {
-            return false;
+        let Some(due_at) = find_response_time(entry, get_poll_interval(config), is_slow) else {
+            return Ok(());
         };
         // A larger payload is more expensive to send again.
-        let size_bytes = submission.get_payload_bytes() as f64;
         let copied_at =
-            work.submitted_at + Duration::from_secs_f64(size_bytes / MIN_STORE_BYTES_PER_SECOND);
+            entry.times.submitted_at + compute_max_store_duration(submission.get_payload_bytes());
+        wakeup.add_time(now + config.raft.heartbeat_interval);
         if now < due_at.max(copied_at) + MAX_RESPONSE_TIME {
-            return false;
+            return Ok(());
         }
         let delay = (self.submitter_delays.entry(submission.submitter.clone()))
             .or_insert(SubmitterDelay { total: Duration::ZERO, last_delayed_at: now });
         // A longer time between two passes is a pause of the leader, or a time without a delay.
         delay.total += (now - delay.last_delayed_at).min(config.raft.heartbeat_interval);
         delay.last_delayed_at = now;
-        is_slow
+        let message = "The write was not registered, because the node that received it responds slowly \
+                       to the leader, and other writes were waiting for it. Retry on another node.";
+        if is_slow { Err(ApiError::new(ErrorCode::NoQuorum, message)) } else { Ok(()) }
     }
 }
 
-/// When a submitter without any latency would provide what `work` needs from it next. Returns
+/// When a submitter without any latency would provide what `entry` needs from it next. Returns
 /// `None` if it needs nothing.
-fn find_response_time(work: &Work, poll_interval: Duration, is_slow: bool) -> Option<Instant> {
-    let upload = work.submission.as_ref()?.upload.as_ref();
-    let is_copying = upload.is_some_and(|upload| upload.get_inline_content().is_none())
-        && matches!(work.stage, Stage::Storing(..));
-    if work.needs_confirmation || work.pending_confirmation.is_some() {
-        work.confirmation_requested_at
+fn find_response_time(entry: &Entry, poll_interval: Duration, is_slow: bool) -> Option<Instant> {
+    let is_copying = entry.get_submission().has_staged_payload()
+        && matches!(entry.state, WriteState::Storing(..));
+    if let Confirmation::Requested(_, requested_at) = entry.confirmation {
+        Some(requested_at)
     } else if is_copying && is_slow {
-        Some(work.submitted_at)
+        Some(entry.times.submitted_at)
     } else {
         // The voters' disks can delay a copy too, so only a late heartbeat blames the submitter.
-        (is_copying || work.intent == Intent::Reserve).then(|| work.last_attempt_at + poll_interval)
+        let needs_heartbeats = is_copying || matches!(entry.state, WriteState::Reserved);
+        needs_heartbeats.then(|| entry.times.last_attempt_at + poll_interval)
     }
 }

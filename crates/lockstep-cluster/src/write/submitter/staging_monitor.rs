@@ -11,7 +11,7 @@ use lockstep_types::ApiError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::entry::MIN_STORE_BYTES_PER_SECOND;
+use crate::write::messages::compute_max_store_duration;
 
 /// Staging may go this long without reading the body, plus the time to store what it has read.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,8 +44,7 @@ impl<'a> StagingMonitor<'a> {
             if let Poll::Ready(Some(Ok(chunk))) = &poll {
                 read_bytes += chunk.len();
             }
-            let store_duration =
-                Duration::from_secs_f64(read_bytes as f64 / MIN_STORE_BYTES_PER_SECOND);
+            let store_duration = compute_max_store_duration(read_bytes as u64);
             *self.deadline.lock() =
                 poll.is_ready().then(|| Instant::now() + STALL_TIMEOUT + store_duration);
             poll

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_runtime::Lane;
 use lockstep_tasks::RequestId;
@@ -11,13 +12,16 @@ use lockstep_types::ApiError;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
-use super::submitter::Writer;
 use crate::leader_call::{AttemptError, LeaderRequest};
+use crate::node_context::NodeContext;
+use crate::write::registrar::Registrar;
 
 /// Fewer writes send their own heartbeats, which get the outcome one round trip sooner.
 const MIN_SHARED_WRITE_COUNT: usize = 16;
+/// A poll names every write, so a longer queue is polled less often.
+const POLL_INTERVAL_PER_WRITE: Duration = Duration::from_micros(20);
 
 /// Counts as a heartbeat of each of `request_ids`. The leader answers with those that need an attempt
 /// of their own as soon as there is one, and with none after a poll interval.
@@ -27,18 +31,18 @@ pub(super) struct PollWrites {
 }
 
 impl LeaderRequest for PollWrites {
-    type Handler = Writer;
+    type Handler = Registrar;
     type Output = BTreeSet<RequestId>;
     const SERVICE: &'static str = "write.poll";
     const LANE: Lane = Lane::Payload;
 
     async fn execute_request(
         self,
-        writer: &Writer,
+        registrar: &Registrar,
         _term: u64,
         _deadline: Instant,
     ) -> Result<Self::Output, AttemptError> {
-        writer.registrar.handle_poll(self.request_ids).await
+        registrar.handle_poll(self.request_ids).await
     }
 }
 
@@ -89,8 +93,8 @@ impl SharedPoll {
     }
 
     /// Never returns.
-    pub async fn run_polls(&self, writer: &Arc<Writer>) {
-        let (node, mut subscribers) = (&writer.node, Vec::new());
+    pub async fn run_polls(&self, node: &NodeContext, registrar: &Arc<Registrar>) {
+        let mut subscribers = Vec::new();
         loop {
             subscribers.append(&mut self.new_subscribers.lock());
             subscribers.retain(|it| !it.state.is_closed());
@@ -107,12 +111,15 @@ impl SharedPoll {
                 });
             }
             let request = PollWrites { request_ids: subscribers.iter().map(|it| it.id).collect() };
-            match node.leader_calls.call_leader(writer, request, node.config.write_timeout).await {
+            let next_poll_at = Instant::now() + POLL_INTERVAL_PER_WRITE * subscribers.len() as u32;
+            match node.leader_calls.call_leader(registrar, request, node.config.write_timeout).await
+            {
                 Ok(released_ids) => subscribers.retain(|it| !released_ids.contains(&it.id)),
                 Err(error) => subscribers.drain(..).for_each(|subscriber| {
                     subscriber.state.send_replace(PollState::Failed(error.clone()));
                 }),
             }
+            sleep_until(next_poll_at).await;
         }
     }
 }

@@ -11,23 +11,12 @@ use lockstep_tasks::RequestId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::arrival_time::ARRIVAL_ORDER_VERSION;
 use crate::replica::ReplicaContext;
+use crate::write::messages::embed_process_id;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A count, so that a pause of this node fails only one probe.
 const MAX_FAILED_PROBE_COUNT: u32 = 4;
-
-/// The bits of a request id that name its submitter's process.
-const PROCESS_MASK: RequestId = (u32::MAX as RequestId) << 96;
-
-pub(super) fn generate_request_id(context: &ReplicaContext) -> RequestId {
-    embed_process_id(context.runtime.random.generate_u128(), context.clock.get_process_id())
-}
-
-fn embed_process_id(request_id: RequestId, process_id: u64) -> RequestId {
-    (request_id & !PROCESS_MASK) | ((RequestId::from(process_id) << 64) & PROCESS_MASK)
-}
 
 #[derive(Default)]
 pub(super) struct SubmitterMonitor {
@@ -53,10 +42,7 @@ impl SubmitterMonitor {
     async fn probe_submitters(&self, context: &ReplicaContext) {
         let view = context.consensus.get_view();
         let writes = context.consensus.read_state(|state| {
-            // The request ids of an earlier release name no process.
-            let is_enabled =
-                view.is_voter(view.node_id) && state.cluster_version() >= ARRIVAL_ORDER_VERSION;
-            let writes = state.queued_writes().filter(|_| is_enabled);
+            let writes = state.queued_writes().filter(|_| view.is_voter(view.node_id));
             Vec::from_iter(writes.map(|write| (write.request_id, write.submitter.clone())))
         });
         let names = BTreeSet::from_iter(writes.iter().map(|(_, name)| name));
