@@ -88,7 +88,7 @@ impl Node {
         let background_tasks = BackgroundTasks::default();
         register_read_barrier_service(&context);
         let writer = write::start_writer(&context, &background_tasks);
-        let write_admission = WriteAdmission::start(context.consensus.clone());
+        let write_admission = WriteAdmission::start(&writer, &background_tasks);
         let membership = Membership::start(&context, &background_tasks);
         let backups = BackupSource::start(&writer, &background_tasks);
         background_tasks.spawn_task(context.consensus.clone().run());

@@ -1,6 +1,7 @@
 //! Refuses the writes that exceed the cluster's capacity, on the node that receives them and before
 //! their bodies are parsed or staged.
 
+mod key_lookup;
 mod limit;
 
 use std::sync::Arc;
@@ -10,8 +11,11 @@ use lockstep_types::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::key_lookup::KeyLookup;
 use self::limit::{Ticket, WriteLimit};
+use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Consensus;
+use crate::write::{ClientKey, Writer};
 
 /// What is known about a write before its body.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +45,7 @@ struct State {
 
 pub struct WriteAdmission {
     consensus: Consensus,
+    key_lookup: KeyLookup,
     state: Mutex<State>,
 }
 
@@ -53,9 +58,11 @@ pub struct WritePermit {
 }
 
 impl WriteAdmission {
-    pub(crate) fn start(consensus: Consensus) -> Arc<Self> {
+    pub(crate) fn start(writer: &Arc<Writer>, tasks: &BackgroundTasks) -> Arc<Self> {
         let state = State { limit: WriteLimit::new(Instant::now()), term: 0, refusal_count: 0 };
-        Arc::new(Self { consensus, state: state.into() })
+        let (consensus, key_lookup) =
+            (writer.node.consensus.clone(), KeyLookup::start(writer, tasks));
+        Arc::new(Self { consensus, key_lookup, state: state.into() })
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -69,16 +76,35 @@ impl WriteAdmission {
         self: &Arc<Self>,
         head: WriteHead<'_>,
     ) -> Result<WritePermit, ApiError> {
-        // Only the leader can tell whether a request with a key repeats an earlier one.
-        if let Some(cause) = self.find_overload(head.index_uid)
-            && head.idempotency_key.is_none()
-        {
-            self.state.lock().refusal_count += 1;
-            let message = format!("The write was not registered: {cause}. Retry later.");
-            return Err(ApiError::new(ErrorCode::TooManyRequests, message));
+        if let Some(cause) = self.find_overload(head.index_uid) {
+            self.admit_only_retry(head, cause).await.inspect_err(|_| {
+                self.state.lock().refusal_count += 1;
+            })?;
         }
         let ticket = self.state.lock().limit.add_write(head.index_uid, Instant::now());
         Ok(WritePermit { admission: self.clone(), ticket, term: self.get_leader_term() })
+    }
+
+    /// A retry is admitted, because its answer is that of the original request.
+    async fn admit_only_retry(&self, head: WriteHead<'_>, cause: &str) -> Result<(), ApiError> {
+        if let Some(header) = head.idempotency_key {
+            let index_uid = Some(head.index_uid.to_owned()).filter(|uid| !uid.is_empty());
+            let key = ClientKey::new(header, head.authorizing_key_uid.map(Into::into), index_uid);
+            match self.key_lookup.is_key_known(key).await {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => {
+                    let message = format!(
+                        "This request was refused, because {cause}. No leader confirmed whether \
+                         an earlier one with its `Idempotency-Key` is registered. Retry it with \
+                         the same key."
+                    );
+                    return Err(ApiError::new(ErrorCode::WriteOutcomeUnknown, message));
+                }
+            }
+        }
+        let message = format!("The write was not registered: {cause}. Retry later.");
+        Err(ApiError::new(ErrorCode::TooManyRequests, message))
     }
 
     fn find_overload(&self, index_uid: &str) -> Option<&'static str> {
