@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// The time since the leader of `term` committed its first entry, on that leader's monotonic clock.
 /// No earlier leader commits anything after that entry, so the lexicographic order is chronological.
+/// A time before that entry has a second name, with this term and negative `micros`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaderTime {
     pub term: u64,
-    pub micros: u64,
+    pub micros: i64,
 }
 
 impl LeaderTime {
@@ -18,12 +19,11 @@ impl LeaderTime {
     }
 
     pub fn add_duration(self, duration: Duration) -> Self {
-        Self { micros: self.micros + duration.as_micros() as u64, ..self }
+        Self { micros: self.micros + duration.as_micros() as i64, ..self }
     }
 
-    /// Returns `None` for a time before the start of the term.
-    pub fn subtract_duration(self, duration: Duration) -> Option<Self> {
-        Some(Self { micros: self.micros.checked_sub(duration.as_micros() as u64)?, ..self })
+    pub fn subtract_duration(self, duration: Duration) -> Self {
+        Self { micros: self.micros - duration.as_micros() as i64, ..self }
     }
 }
 

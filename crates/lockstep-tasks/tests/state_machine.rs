@@ -40,7 +40,7 @@ impl Log {
     fn build_record(&self, sequence: u64) -> RegisterTask {
         RegisterTask {
             original_enqueued_at: None,
-            arrived_at: None,
+            latest_arrival: None,
             changes_version_attribute: false,
             operation: TaskOperation::Index(IndexOperation::DeleteDocumentsById {
                 index_uid: "parts".into(),

@@ -87,11 +87,32 @@ impl LeaderClock {
             });
         // A later sample is wrong if this node's clock has stopped since, so it is the last resort.
         let later_sample = samples.front().filter(|_| end == 0);
-        let backward_bound = later_sample.and_then(|(time, received_at)| {
-            time.subtract_duration((*received_at - boot_time) * 10 / 9)
-        });
+        let backward_bound = later_sample.map(|sample| extrapolate_backward(*sample, boot_time));
+        let backward_bound = backward_bound.filter(|time| time.micros >= 0);
         bounds.chain(own_time).chain(backward_bound).max().unwrap_or_default()
     }
+
+    /// Returns a lower bound of the local `boot_time` on the clock of `term`, which started later.
+    pub fn bound_time_before_term(&self, term: u64, boot_time: Duration) -> Option<LeaderTime> {
+        let (State { own_terms, samples }, start) =
+            (&*self.state.lock(), LeaderTime::from_term_start(term));
+        if let Some(started_at) = own_terms.get(&term) {
+            return Some(start.subtract_duration(started_at.saturating_sub(boot_time)));
+        }
+        let first = samples.partition_point(|(_, received_at)| *received_at < boot_time);
+        let later_samples = samples.range(first..).filter(|(time, _)| time.term == term);
+        let bounds = later_samples
+            .take(COMPARED_SAMPLE_COUNT)
+            .map(|it| extrapolate_backward(*it, boot_time));
+        Some(bounds.max()?.min(start))
+    }
+}
+
+fn extrapolate_backward(
+    (time, received_at): (LeaderTime, Duration),
+    boot_time: Duration,
+) -> LeaderTime {
+    time.subtract_duration((received_at - boot_time) * 10 / 9)
 }
 
 /// Returns the latest leader time in the task state and in the unapplied log.
@@ -140,7 +161,7 @@ mod tests {
             mut messages in prop::collection::vec((0..1000u64, 0..200u64), 0..50),
         ) {
             let get_leader_time = |millis: u64| {
-                LeaderTime { term: 1 + u64::from(millis >= 500), micros: millis % 500 * 1000 }
+                LeaderTime { term: 1 + u64::from(millis >= 500), micros: millis as i64 % 500 * 1000 }
             };
             let get_boot_micros = |millis: u64| millis * rate_percent * 10;
             let clock = Arc::new(ManualClock::default());
@@ -154,6 +175,8 @@ mod tests {
                 let bound = leader_clock.bound_time(Duration::from_micros(get_boot_micros(millis)));
                 // The division by 9 rounds down.
                 prop_assert!(bound <= get_leader_time(millis).add_duration(Duration::from_micros(1)));
+                let bound = leader_clock.bound_time_before_term(2, Duration::from_micros(get_boot_micros(millis)));
+                prop_assert!(bound.is_none_or(|time| time.micros <= (millis as i64 - 500) * 1000 + 1));
             }
         }
     }

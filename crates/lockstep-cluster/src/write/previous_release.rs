@@ -72,15 +72,22 @@ impl ArrivalStamp {
     }
 
     /// Returns `None` unless the submitter has sampled this process.
-    pub fn convert_to_claim(self, context: &ReplicaContext) -> Option<ArrivalClaim> {
+    pub fn convert_to_claim(self, context: &ReplicaContext, term: u64) -> Option<ArrivalClaim> {
         let error = self.max_age_error + MAX_CONCURRENT_INTERVAL * self.was_reserved.into();
-        let boot_time = resolve_timestamp(context, self.strict_bounds?.lower_bound)?;
-        let leader_time =
-            context.consensus.leader_clock().bound_time(boot_time.saturating_sub(error));
+        let boot_time =
+            resolve_timestamp(context, self.strict_bounds?.lower_bound)?.saturating_sub(error);
+        let clock = context.consensus.leader_clock();
+        let (leader_time, earliest_in_term) =
+            (clock.bound_time(boot_time), clock.bound_time_before_term(term, boot_time));
         let micros = self.local_time.boot_time.saturating_sub(error).as_micros() as u64;
         let local_time = Some(LocalTime { process_id: self.local_time.process_id, micros });
         let earliest = ArrivalBound { leader_time, local_time };
-        Some(ArrivalClaim { earliest, max_age: self.age + error, min_age: self.age })
+        Some(ArrivalClaim {
+            earliest,
+            earliest_in_term,
+            max_age: self.age + error,
+            min_age: self.age,
+        })
     }
 }
 

@@ -80,6 +80,8 @@ pub(super) struct Entry {
     /// `None` while the write is `Unsubmitted`.
     pub submission: Option<Arc<Submission>>,
     pub earliest: ArrivalBound,
+    /// As in `ArrivalClaim`.
+    pub earliest_in_term: Option<LeaderTime>,
     pub doubt: Doubt,
     pub estimate: Estimate,
     /// With the membership epoch in which its majority was counted.
@@ -127,6 +129,7 @@ impl Entry {
             confirmation: Confirmation::Unrequested,
             submission: None,
             earliest: ArrivalBound::default(),
+            earliest_in_term: None,
             doubt: Doubt::Unexamined,
             estimate: Estimate { cost: TaskCost::Small, revision: 0, has_waited: false },
             payload: None,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use lockstep_tasks::{Command, PayloadStatus, RequestId, TaskState};
 use lockstep_types::{PayloadId, TimestampMicros};
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::entry::Outcome;
 pub use self::session::MAX_UNLISTED_WRITE_COUNT;
@@ -106,10 +106,13 @@ impl Registrar {
                 }
             };
             let lead = async {
+                // A write that has found no leader is repeated after one heartbeat interval.
+                let retried_at = Instant::now() + self.config.raft.heartbeat_interval * 3 / 2;
                 // Once this entry is applied, the state holds the outcome of every earlier proposal.
                 consensus.propose(term, Command::CloseWrites { request_ids: Vec::new() }).await?;
                 raise_initial_version(consensus, term).await?;
                 self.context.clock.wait_for_majority().await;
+                sleep_until(retried_at).await;
                 Session::new(self, term, &mut payload_ids).run(&mut events).await
             };
             if let Some(Err::<(), ConsensusError>(error)) =

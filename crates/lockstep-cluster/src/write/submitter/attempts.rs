@@ -40,6 +40,8 @@ pub(super) struct LocalState {
     pub arrival_period: Option<Range<Duration>>,
     /// The last term in which an attempt was sent, and the time of its first attempt.
     pub first_attempt: Arc<Mutex<Option<(u64, Duration)>>>,
+    /// The term whose leader has the write's content, and needs only heartbeats.
+    pub submitted_term: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,12 +60,15 @@ impl LeaderRequest for SubmitTask {
     fn begin_attempt(&mut self, registrar: &Registrar, view: &ClusterView) {
         self.submission.is_abandoned = self.is_abandoned(registrar);
         let (Self { submission, local }, context) = (self, &*registrar.context);
+        submission.is_heartbeat = local.submitted_term == Some(view.term);
+        submission.upload.take_if(|_| submission.is_heartbeat);
         let mut first_attempt = local.first_attempt.lock();
         first_attempt.take_if(|(term, _)| *term != view.term);
         let (_, sent_at) = *first_attempt.get_or_insert((view.term, context.get_time()));
         let clock = context.consensus.leader_clock();
         submission.sent_at = clock.has_time(view.term).then(|| clock.bound_time(sent_at));
-        submission.arrival = local.arrival_period.as_ref().map(|it| ArrivalClaim::new(context, it));
+        submission.arrival =
+            local.arrival_period.as_ref().map(|it| ArrivalClaim::new(context, view.term, it));
         if context.consensus.read_state(TaskState::cluster_version) < LEADER_TIME_VERSION {
             submission.age = context.get_time() - local.started_at;
             submission.first_sent_at =
@@ -94,7 +99,7 @@ impl SubmitTask {
     /// Frees the write's position, if it has one, in the background.
     pub fn abandon_position(mut self, submitter: &Submitter) {
         let (node, registrar) = (submitter.node.clone(), submitter.registrar.clone());
-        self.submission.intent = Intent::Abandon;
+        (self.submission.intent, self.local.submitted_term) = (Intent::Abandon, None);
         tokio::spawn(async move {
             node.leader_calls.call_leader(&registrar, self, node.config.write_timeout).await
         });
@@ -106,10 +111,12 @@ impl SubmitTask {
         submitter: &Submitter,
     ) -> Result<WriteStatus, ApiError> {
         let Submitter { node, registrar, shared_poll } = submitter;
-        let (mut subscription, mut is_heartbeat) = (Subscription::default(), false);
+        let mut subscription = Subscription::default();
+        self.local.submitted_term = None;
         loop {
             let is_queued = self.submission.is_queued;
             let is_generated = self.submission.record.idempotency_key.is_generated;
+            let is_heartbeat = self.local.submitted_term.is_some();
             // The heartbeat of a write that has a position withdraws it.
             if is_generated && !is_queued && !is_heartbeat && self.is_abandoned(registrar) {
                 // A reservation, or an attempt at an earlier leader, may have listed the write.
@@ -117,11 +124,8 @@ impl SubmitTask {
                 return Err(build_abandoned_error());
             }
             self.submission.is_confirmed |= is_queued && !self.is_abandoned(registrar);
-            let mut request = self.clone();
-            request.submission.is_heartbeat = is_heartbeat;
-            request.submission.upload.take_if(|_| is_heartbeat);
             let attempt =
-                node.leader_calls.call_leader(registrar, request, node.config.write_timeout);
+                node.leader_calls.call_leader(registrar, self.clone(), node.config.write_timeout);
             let status = attempt.await.map_err(|error| match is_queued {
                 true => build_unknown_outcome_error(&error),
                 false => error,
@@ -130,9 +134,9 @@ impl SubmitTask {
                 // The request id may change.
                 subscription = Subscription::default();
             }
-            is_heartbeat = !matches!(status, WriteStatus::Incomplete);
+            self.local.submitted_term = self.local.first_attempt.lock().map(|(term, _)| term);
             match status {
-                WriteStatus::Incomplete => {}
+                WriteStatus::Incomplete => self.local.submitted_term = None,
                 WriteStatus::Positioned(token) => self.submission.position_token = Some(token),
                 WriteStatus::Queued if is_queued && self.submission.intent == Intent::Register => {
                     let wait = shared_poll

@@ -16,12 +16,11 @@ use lockstep_tasks::{ArrivalBound, LeaderTime};
 use lockstep_types::{TaskUid, TimestampMicros};
 
 use super::conflicts::{Conflict, ConflictIndex, Footprint, Scope, WriteSetState, set_element};
-use crate::write::arrival::{compute_concurrency_end, may_be_later};
 
 /// Increases in the order in which writes reach the leader.
 pub(super) type Position = u64;
 
-const MAX_TIME: LeaderTime = LeaderTime { term: u64::MAX, micros: u64::MAX };
+const MAX_TIME: LeaderTime = LeaderTime { term: u64::MAX, micros: i64::MAX };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -312,25 +311,20 @@ impl Order {
         Obstacles { unlisted: self.find_predecessor(position, |index| [&index.unlisted]), listed }
     }
 
-    /// Returns a proposed or registered predecessor that may have arrived later than this write, and
-    /// that this write conflicts with or may. A task without bounds counts if it is after `timestamp`.
+    /// Returns a proposed or registered predecessor that this write conflicts with or may. Only those
+    /// count that may have arrived after `time`, and for which `is_later` holds.
     pub fn find_inversion(
         &mut self,
         position: Position,
-        earliest: ArrivalBound,
-        timestamp: TimestampMicros,
+        time: LeaderTime,
+        is_later: impl Fn(&OrderedWrite) -> bool,
     ) -> Option<Conflict<Position>> {
         let footprint = &self.writes[&position].footprint;
         let conflicts = self.list_indexes(position).filter_map(|index| {
             let Conflict { member: (_, member), is_certain } = index.logged.find_conflict(
                 footprint,
-                (compute_concurrency_end(earliest), Position::MAX)..(MAX_TIME, 0),
-                |(_, other)| {
-                    let write = &self.writes[&other];
-                    other < position
-                        && may_be_later(write.latest, earliest)
-                        && write.timestamp.is_none_or(|time| time > timestamp)
-                },
+                (time, Position::MAX)..(MAX_TIME, 0),
+                |(_, other)| other < position && is_later(&self.writes[&other]),
                 |scope| footprint.scope.conflicts_with(scope),
                 |(_, other)| self.compare_write_sets(position, other),
             )?;

@@ -7,6 +7,7 @@ use lockstep_types::WriteSet;
 use proptest::prelude::*;
 
 use super::*;
+use crate::write::arrival::{compute_concurrency_end, may_be_later};
 
 const POSITION_COUNT: Position = 10;
 
@@ -20,7 +21,7 @@ enum Step {
 }
 
 fn generate_bound() -> impl Strategy<Value = ArrivalBound> {
-    (1..3u64, 0..8u64, 0..3u64, 0..8u64).prop_map(|(term, time, process_id, local_time)| {
+    (1..3u64, -1..8i64, 0..3u64, 0..8u64).prop_map(|(term, time, process_id, local_time)| {
         ArrivalBound {
             leader_time: LeaderTime { term, micros: time * 11_250 },
             local_time: (process_id > 0)
@@ -126,9 +127,12 @@ fn assert_conflict(
 }
 
 fn assert_queries_match_model(order: &mut Order, position: Position, earliest: ArrivalBound) {
-    let (obstacles, inversion) =
-        (order.find_obstacles(position), order.find_inversion(position, earliest, 0));
-    let is_doubtful = order.detect_doubt(position, compute_concurrency_end(earliest));
+    let time = compute_concurrency_end(earliest.leader_time);
+    let (obstacles, inversion) = (
+        order.find_obstacles(position),
+        order.find_inversion(position, time, |it| may_be_later(it.latest, earliest)),
+    );
+    let is_doubtful = order.detect_doubt(position, time);
     let write = &order.writes[&position];
     let select_writes = |filter: &dyn Fn(&OrderedWrite) -> bool| {
         Vec::from_iter(list_predecessors(order, position).filter(|(_, other)| filter(other)))

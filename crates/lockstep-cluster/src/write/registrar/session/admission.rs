@@ -31,6 +31,14 @@ pub(in crate::write::registrar) struct Attempt {
     pub responder: oneshot::Sender<Outcome>,
 }
 
+impl Attempt {
+    /// When the write arrived on the boot clock, if the attempt was not delayed.
+    pub fn estimate_arrival(&self) -> Duration {
+        let age = self.submission.arrival.map_or(self.submission.age, |claim| claim.min_age);
+        self.received_at.saturating_sub(age)
+    }
+}
+
 /// The outcomes of the last writes, for submitters that were between two attempts, and for attempts
 /// that the network has delayed.
 #[derive(Default)]
@@ -66,7 +74,7 @@ impl Session<'_> {
     }
 
     /// Until it is submitted again, the write conflicts like the widest write of its type.
-    pub(super) fn inherit_write(&mut self, write: &QueuedWrite, now: LeaderTime) {
+    pub(super) fn inherit_write(&mut self, write: &QueuedWrite) {
         let mut entry = Entry::new(write.request_id, Listing::Listed);
         entry.earliest = write.earliest_arrival.unwrap_or_default();
         if write.first_unchecked_uid.is_none_or(|uid| uid == TaskUid::MAX) {
@@ -77,8 +85,8 @@ impl Session<'_> {
             Scope::Settings => Scope::Index,
             scope => scope,
         };
-        let latest =
-            write.latest_arrival.unwrap_or(ArrivalBound { leader_time: now, local_time: None });
+        let leader_time = LeaderTime::from_term_start(self.term);
+        let latest = write.latest_arrival.unwrap_or(ArrivalBound { leader_time, local_time: None });
         self.insert_entry(
             entry,
             OrderedWrite::new(write.index_uids.clone(), scope, latest, Phase::Listed),
@@ -142,7 +150,7 @@ impl Session<'_> {
         let mut result = refusal.map_or(Ok(()), Err);
         result = result.and_then(|()| self.confirm_write(position, &submission));
         if let Some((claim, latest)) = submission.arrival.zip(latest) {
-            result = result.and_then(|()| self.narrow_arrival(position, claim.earliest, latest));
+            result = result.and_then(|()| self.narrow_arrival(position, claim, latest));
         }
         if has_content {
             self.accept_submission(position, submission, received_at, deadline);
@@ -168,7 +176,7 @@ impl Session<'_> {
         let clock = context.consensus.leader_clock();
         if let (None, Some(stamp)) = (submission.arrival, submission.arrival_stamp) {
             submission.arrival =
-                stamp.convert_to_claim(context).filter(|_| stamp.retry_delay.is_none());
+                stamp.convert_to_claim(context, self.term).filter(|_| stamp.retry_delay.is_none());
             let needs_arrival = !(submission.is_heartbeat || submission.intent == Intent::Abandon);
             if needs_arrival && submission.arrival.is_none() && stamp.retry_delay.is_none() {
                 return Err(AttemptError::from_transient_cause(
@@ -180,7 +188,7 @@ impl Session<'_> {
         submission.sent_at = submission.sent_at.or(sent_at.map(|time| clock.bound_time(time)));
         let elapsed = context.get_time() - received_at;
         let term_start = LeaderTime::from_term_start(self.term);
-        let now = clock.read_own_time(self.term).subtract_duration(elapsed).unwrap_or(term_start);
+        let now = clock.read_own_time(self.term).subtract_duration(elapsed);
         let is_late = |time: LeaderTime| time.max(term_start).add_duration(MAX_PAUSE) < now;
         submission.is_abandoned |= !(submission.is_queued || submission.is_heartbeat)
             && submission.sent_at.is_some_and(is_late);

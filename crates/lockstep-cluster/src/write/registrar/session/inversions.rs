@@ -11,7 +11,9 @@ use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use super::Session;
-use crate::write::arrival::{MAX_CONCURRENT_INTERVAL, compute_concurrency_end};
+use crate::write::arrival::{
+    ArrivalClaim, MAX_CONCURRENT_INTERVAL, compute_concurrency_end, may_be_later,
+};
 use crate::write::registrar::conflicts::{Conflict, Scope};
 use crate::write::registrar::entry::Doubt;
 use crate::write::registrar::order::{OrderedWrite, Phase, Position};
@@ -49,13 +51,14 @@ impl Session<'_> {
     pub(super) fn narrow_arrival(
         &mut self,
         position: Position,
-        earliest: ArrivalBound,
+        ArrivalClaim { earliest, earliest_in_term, .. }: ArrivalClaim,
         latest: ArrivalBound,
     ) -> Result<(), ApiError> {
         let entry = self.entries.get_mut(&position).expect("the write is pending");
         if earliest.leader_time >= entry.earliest.leader_time {
             entry.earliest = earliest;
         }
+        entry.earliest_in_term = entry.earliest_in_term.max(earliest_in_term);
         let known_time = self.order.get_write(position).expect("it is pending").latest.leader_time;
         if latest.leader_time < known_time {
             self.order.update_write(position, |write| write.latest = latest);
@@ -81,7 +84,7 @@ impl Session<'_> {
         if !has_arrival || submission.index_uids.is_empty() {
             return Ok(());
         }
-        let time = compute_concurrency_end(entry.earliest);
+        let time = compute_concurrency_end(entry.earliest.leader_time);
         let mut timestamp = 0;
         if self.recent_tasks.max_older_time > time {
             timestamp = self.compute_concurrent_timestamp(position);
@@ -102,7 +105,7 @@ impl Session<'_> {
         let Some(claim) = submission.arrival else { return 0 };
         let now = context.consensus.leader_clock().read_own_time(self.term);
         let sent_at = submission.sent_at.filter(|time| time.term == self.term);
-        let transit_micros = now.micros.saturating_sub(sent_at.map_or(0, |time| time.micros));
+        let transit_micros = now.micros.abs_diff(sent_at.map_or(0, |time| time.micros));
         let age = claim.max_age + Duration::from_micros(transit_micros);
         let age_micros = age.saturating_sub(MAX_CONCURRENT_INTERVAL).as_micros() as u64;
         context.clock.get_earliest_time_micros().saturating_sub(age_micros)
@@ -140,11 +143,18 @@ impl Session<'_> {
         position: Position,
     ) -> Result<Option<Position>, ApiError> {
         let entry = &self.entries[&position];
-        let (Doubt::Open(_, timestamp), earliest) = (entry.doubt, entry.earliest) else {
-            return Ok(None);
+        let Doubt::Open(time, timestamp) = entry.doubt else { return Ok(None) };
+        let (earliest, time_in_term) =
+            (entry.earliest, entry.earliest_in_term.map(compute_concurrency_end));
+        let is_later = |write: &OrderedWrite| {
+            let latest_time = write.latest.leader_time;
+            may_be_later(write.latest, earliest)
+                && time_in_term
+                    .is_none_or(|time| latest_time.term != time.term || latest_time > time)
+                && write.timestamp.is_none_or(|time| time > timestamp)
         };
         while let Some(Conflict { member, is_certain }) =
-            self.order.find_inversion(position, earliest, timestamp)
+            self.order.find_inversion(position, time, is_later)
         {
             let phase = self.order.get_write(member).expect("it was found there").phase;
             let (Phase::Registered(uid), true) = (phase, is_certain) else {

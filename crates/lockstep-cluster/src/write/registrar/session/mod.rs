@@ -122,9 +122,8 @@ impl<'a> Session<'a> {
             commands: Vec::new(),
             proposals: FuturesOrdered::new(),
         };
-        consensus.read_state(|state| {
-            state.queued_writes().for_each(|it| session.inherit_write(it, now))
-        });
+        consensus
+            .read_state(|state| state.queued_writes().for_each(|it| session.inherit_write(it)));
         session
     }
 
@@ -133,6 +132,13 @@ impl<'a> Session<'a> {
         mut self,
         events: &mut UnboundedReceiver<Event>,
     ) -> Result<(), ConsensusError> {
+        // The writes that have waited for this leader reach it in any order.
+        let mut first_events = Vec::from_iter(std::iter::from_fn(|| events.try_recv().ok()));
+        first_events.sort_by_key(|event| match event {
+            Event::Attempt(attempt) => attempt.estimate_arrival(),
+            _ => Duration::MAX,
+        });
+        first_events.into_iter().for_each(|event| self.handle_event(event));
         loop {
             let delay = self.schedule_writes();
             self.append_commands().await?;
