@@ -333,3 +333,28 @@ fn recreated_uid_authorizes_no_entry_of_the_deleted_key_from_version_3() {
         }
     }
 }
+
+#[test]
+fn recent_tasks_include_every_later_arrival_or_are_unknown() {
+    let arrival_micros = [10, 40, 20, 30, 60, 50];
+    let build_time = |micros| LeaderTime { term: 1, micros };
+    let mut log = Log::new();
+    for (sequence, micros) in (0..).zip(arrival_micros) {
+        let latest_arrival =
+            Some(ArrivalBound { leader_time: build_time(micros), local_time: None });
+        log.register_record(RegisterTask { latest_arrival, ..log.build_record(sequence) });
+        log.start_batch();
+        log.finish_batch(0, 100);
+    }
+    assert_eq!(log.state.max_arrival_time(), build_time(60));
+    for truncated_count in 0..=6u64 {
+        log.state.reset_retention(truncated_count.checked_sub(1));
+        for micros in (0..70).step_by(5) {
+            let first_uid = arrival_micros.iter().position(|it| *it > micros).unwrap_or(6) as u64;
+            let expected =
+                (first_uid >= truncated_count).then(|| Vec::from_iter((first_uid..6).rev()));
+            let tasks = log.state.list_recent_tasks(6, |time, _| time > Some(build_time(micros)));
+            assert_eq!(tasks.map(|tasks| Vec::from_iter(tasks.iter().map(|it| it.uid))), expected);
+        }
+    }
+}

@@ -73,6 +73,12 @@ impl LeaderClock {
         }
     }
 
+    /// The samples from before a stop of the leader's clock give bounds that are too high.
+    pub fn discard_old_samples(&self) {
+        let samples = &mut self.state.lock().samples;
+        samples.drain(..samples.len().saturating_sub(1));
+    }
+
     /// Returns a lower bound of the leader time at the local `boot_time`.
     pub fn bound_time(&self, boot_time: Duration) -> LeaderTime {
         let State { own_terms, samples } = &*self.state.lock();

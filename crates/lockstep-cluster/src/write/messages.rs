@@ -196,3 +196,9 @@ pub(super) fn build_abandoned_error() -> ApiError {
                    timed out: it waited for over 2 s in a paused node or in the network.";
     ApiError::new(ErrorCode::NoQuorum, message)
 }
+
+pub(super) fn build_stopped_clock_error() -> ApiError {
+    let message = "The write was not registered, because the leader's clock has stopped or runs over \
+                   10% slower than this node's, so the order of writes is unknown. Retry it.";
+    ApiError::new(ErrorCode::NoQuorum, message)
+}

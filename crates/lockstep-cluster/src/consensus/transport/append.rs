@@ -241,7 +241,8 @@ impl Replicator {
             true => context.config.raft.leader_lease,
             false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
         };
-        let has_commit = request.leader_commit.is_some_and(|id| id.leader_id.term == term);
+        let has_commit = context.leader_clock.has_time(term)
+            || request.leader_commit.is_some_and(|id| id.leader_id.term == term);
         let message = AppendEntries {
             request,
             acknowledged,

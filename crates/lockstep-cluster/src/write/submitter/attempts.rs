@@ -19,7 +19,9 @@ use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
 use crate::write::arrival::ArrivalClaim;
-use crate::write::messages::{Intent, Submission, WriteStatus, build_abandoned_error};
+use crate::write::messages::{
+    Intent, Submission, WriteStatus, build_abandoned_error, build_stopped_clock_error,
+};
 use crate::write::previous_release::{ArrivalStamp, estimate_boot_time};
 use crate::write::registrar::Registrar;
 
@@ -149,7 +151,12 @@ impl SubmitTask {
                     (self.submission.request_id, self.local.arrival_period) = (id, None);
                     self.submission.is_queued = true;
                 }
-                WriteStatus::Rejected(error) => return Err(error),
+                WriteStatus::Rejected(error) => {
+                    if error == build_stopped_clock_error() {
+                        node.consensus.leader_clock().discard_old_samples();
+                    }
+                    return Err(error);
+                }
                 WriteStatus::Registered(_) | WriteStatus::Held(_) => {
                     self.submission.is_queued = true;
                     return Ok(status);

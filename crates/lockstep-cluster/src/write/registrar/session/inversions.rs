@@ -14,6 +14,7 @@ use super::Session;
 use crate::write::arrival::{
     ArrivalClaim, MAX_CONCURRENT_INTERVAL, compute_concurrency_end, may_be_later,
 };
+use crate::write::messages::build_stopped_clock_error;
 use crate::write::registrar::conflicts::{Conflict, Scope};
 use crate::write::registrar::entry::Doubt;
 use crate::write::registrar::order::{OrderedWrite, Phase, Position};
@@ -64,10 +65,7 @@ impl Session<'_> {
             self.order.update_write(position, |write| write.latest = latest);
         }
         if latest.leader_time.min(known_time) < entry.earliest.leader_time {
-            let message = "The write was not registered, because the leader's clock has stopped or \
-                           runs over 10% slower than this node's, so the order of writes is unknown. \
-                           Retry it.";
-            return Err(ApiError::new(ErrorCode::NoQuorum, message));
+            return Err(build_stopped_clock_error());
         }
         Ok(())
     }
@@ -156,7 +154,8 @@ impl Session<'_> {
         while let Some(Conflict { member, is_certain }) =
             self.order.find_inversion(position, time, is_later)
         {
-            let phase = self.order.get_write(member).expect("it was found there").phase;
+            let OrderedWrite { phase, latest, .. } =
+                *self.order.get_write(member).expect("it was found there");
             let (Phase::Registered(uid), true) = (phase, is_certain) else {
                 return Ok(Some(member));
             };
@@ -165,6 +164,7 @@ impl Session<'_> {
                 find_task(state, uid).is_none_or(|task| task.operation.is_some())
             });
             if has_effect {
+                tracing::debug!(uid, ?latest, ?earliest, "a write may be older than a task");
                 let message = format!(
                     "The write was not registered, because task {uid} changes the same documents or \
                      index, and may have arrived later. Retry the write if it is still current."
