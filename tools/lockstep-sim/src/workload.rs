@@ -153,9 +153,9 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
     // Some clients disconnect, which drops the request's future.
     let timeout =
         random.sample_millis(if random.sample_bool(0.05) { 0..100 } else { 60_000..60_001 });
-    let (disk, host_index) = (host.disk.clone(), host.index);
+    let disk = host.disk.clone();
     host.spawn_operation(move |node| async move {
-        checker.lock().record_arrival(write_id, host_index);
+        checker.lock().record_arrival(write_id, Duration::ZERO);
         // The node builds the details once it has processed the body.
         let build_details = || {
             checker.lock().record_processed_body(write_id);
@@ -163,6 +163,7 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
         };
         let result =
             tokio::time::timeout(timeout, node.submit_task(request, body, build_details)).await;
+        checker.lock().record_attempt_end(write_id);
         if let Ok(result) = result
             && !disk.has_crashed()
         {

@@ -7,13 +7,12 @@
 //! | Module | Checks |
 //! | --- | --- |
 //! | `writes` | P1 and P4: responses against the tasks that exist |
-//! | `order` | Conflicting writes are registered in the order of their arrival and of the queue |
+//! | `order` | No write reverts a later one, whatever the wall clocks show |
 //! | `tasks` | I2 to I5 and I15: one task history, with correct outcomes and digests |
 //! | `reads` | P5, I3 and I13 to I15: the content and the freshness of searches |
 //! | `storage` | I1 and I6 to I9: what is durable on which disks, and what is deleted |
 //! | this one | I10 to I12: cluster ids, Raft ids and leaders |
 
-mod clock_errors;
 mod order;
 mod reads;
 mod storage;
@@ -26,7 +25,6 @@ use std::time::Duration;
 
 use lockstep_cluster::Node;
 use lockstep_cluster::consensus::ClusterView;
-use lockstep_runtime::Clock;
 use lockstep_types::{Digest, NodeId};
 pub use storage::has_recovered;
 pub use writes::Write;
@@ -48,7 +46,6 @@ pub struct Checker {
     pub last_created_key_uid: Option<String>,
     /// The error message of the operator's last `fail-task`, until the operator has read it.
     pub fail_task_refusal: Option<String>,
-    clock_errors: clock_errors::ClockErrorHistory,
     queue: order::QueueHistory,
     history: tasks::TaskHistory,
     storage: storage::StorageHistory,
@@ -80,15 +77,6 @@ impl Checker {
     pub fn check_host(&mut self, host: &Host, hosts: &[Host]) {
         if self.is_fork_expected {
             return;
-        }
-        if self.has_wall_clock_errors {
-            let get_time = |host: &Host| host.clock.get_wall_time_micros();
-            let offsets = hosts.iter().map(|other| get_time(host).abs_diff(get_time(other)));
-            self.clock_errors.record_offsets(
-                self.now,
-                host.index,
-                offsets.map(Duration::from_micros),
-            );
         }
         let observation = self.observations.remove(&host.index);
         let Some((process, node)) = host.process.as_ref().zip(host.get_node()) else { return };

@@ -1,6 +1,8 @@
-//! No write passes a conflicting one that arrived earlier, or was listed before it was sent. A closed
-//! write is never registered. Only a write that lost its reservation before its body was processed
-//! may be registered under a new request id.
+//! A write is never reverted by one that was answered, listed or abandoned before it was sent, or that
+//! arrived over 25 ms earlier. The checker knows only true times, and allows for no clock error.
+//!
+//! A closed write is never registered. Only a write that lost its reservation before its body was
+//! processed may be registered under a new request id.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +45,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         new_tasks.iter().map(|task| parse_write_id(task.custom_metadata.as_deref())),
     );
     let (mut passed_count, mut resubmitted_count) = (0, 0);
-    let (now, clock_errors) = (checker.now, &checker.clock_errors);
+    let now = checker.now;
     for request in history.listed.values_mut() {
         request.is_reservation &= writes.may_have_lost_reservation(request.write_id, now);
     }
@@ -86,7 +88,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
             );
             passed_count += usize::from(is_passed);
         }
-        let is_later = |id| writes.precedes_all_attempts(write_id, id, clock_errors);
+        let is_later = |id| writes.precedes_all_attempts(write_id, id);
         // A task that was canceled or failed before this registration has no effect to revert.
         let get_task =
             |id| writes.get_registered_uid(id).map(|uid| &checker.history.tasks[uid as usize]);
@@ -97,7 +99,7 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         let is_failed = |id| get_task(id).is_some_and(|task| task.is_failed_by_operator);
         let has_effect = |id| !is_canceled(id) && !is_failed(id);
         if let Some(id) = find_reverted_write(&|id| is_later(id) && has_effect(id)) {
-            panic!("R3: write {write_id} follows the conflicting write {id}, which arrived later");
+            panic!("R3: write {write_id} follows the conflicting write {id}, which is later");
         } else if find_reverted_write(&|id| is_later(id) && is_failed(id)).is_some() {
             exemptions.push("inversions with a task that an operator failed");
         } else if find_reverted_write(&is_later).is_some() {
@@ -144,16 +146,12 @@ mod tests {
 
     /// Write 1 conflicts with write 0, and arrives `conflict_delay_millis` after it.
     fn create_checker(conflict_delay_millis: u64) -> Checker {
-        create_checker_with_hosts(conflict_delay_millis, [0, 1])
-    }
-
-    fn create_checker_with_hosts(conflict_delay_millis: u64, host_indexes: [usize; 2]) -> Checker {
         let mut checker = Checker::default();
-        for (millis, host_index) in [0, conflict_delay_millis].into_iter().zip(host_indexes) {
+        for millis in [0, conflict_delay_millis] {
             let write = Write::new(TaskRequest::new(create_operation()), Some(BODY.into()));
             let write_id = checker.writes.add_write(|_| write);
             checker.now = Duration::from_millis(millis);
-            checker.record_arrival(write_id, host_index);
+            checker.record_arrival(write_id, Duration::ZERO);
         }
         checker
     }
@@ -228,14 +226,7 @@ mod tests {
         assert_eq!(checker.counters["closed reservations resubmitted"], 1);
     }
 
-    /// Registers two writes in reverse order. The wall clocks of hosts 0 and 1 differ by `offset_millis`.
-    fn check_reordered_writes(host_indexes: [usize; 2], delay_millis: u64, offset_millis: u64) {
-        let mut checker = create_checker_with_hosts(delay_millis, host_indexes);
-        checker.has_wall_clock_errors = true;
-        for host_index in [0, 1] {
-            let offsets = std::iter::once(Duration::from_millis(offset_millis));
-            checker.clock_errors.record_offsets(checker.now, host_index, offsets);
-        }
+    fn check_reverse_registration(mut checker: Checker) {
         let mut state = TaskState::default();
         for (index, write_id) in [(1, 1), (2, 0)] {
             let position = LogPosition { term: 1, index };
@@ -244,39 +235,38 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_that_were_never_listed() {
-        check_reordered_writes([0, 1], 26, 0);
+    /// Write 0 has `attempt_count` attempts, of which one ends before write 1 is sent.
+    fn check_write_after_ended_attempt(attempt_count: usize) {
+        let mut checker = Checker::default();
+        let create_write = |_| Write::new(TaskRequest::new(create_operation()), Some(BODY.into()));
+        checker.writes.add_write(create_write);
+        (0..attempt_count).for_each(|_| drop(checker.writes.begin_attempt(0)));
+        checker.record_attempt_end(0);
+        checker.writes.add_write(create_write);
+        (0..2).for_each(|write_id| checker.record_arrival(write_id, Duration::ZERO));
+        check_reverse_registration(checker);
     }
 
     #[test]
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_under_a_clock_error_above_the_round_trip() {
-        check_reordered_writes([0, 1], 26, 51);
+    fn detects_reordered_writes_under_wall_clock_errors() {
+        check_reverse_registration(Checker { has_wall_clock_errors: true, ..create_checker(26) });
+    }
+
+    #[test]
+    fn accepts_reordered_simultaneous_writes() {
+        check_reverse_registration(create_checker(25));
     }
 
     #[test]
     #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_to_one_node_under_a_clock_error() {
-        check_reordered_writes([0, 0], 26, 20);
+    fn detects_abandoned_write_that_follows_a_simultaneous_one() {
+        check_write_after_ended_attempt(1);
     }
 
     #[test]
-    #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_to_nodes_without_a_clock_error() {
-        check_reordered_writes([2, 3], 26, 20);
-    }
-
-    #[test]
-    #[should_panic(expected = "write 0 follows the conflicting write 1")]
-    fn detects_reordered_writes_that_are_further_apart_than_the_clock_error() {
-        check_reordered_writes([0, 1], 46, 20);
-    }
-
-    #[test]
-    fn accepts_reordered_writes_within_an_undetectable_clock_error() {
-        check_reordered_writes([0, 1], 45, 20);
+    fn accepts_write_with_an_open_attempt_that_follows_a_simultaneous_one() {
+        check_write_after_ended_attempt(2);
     }
 
     #[test]

@@ -1,15 +1,13 @@
 //! What clients sent and were told (P1, P4). A task names its write in `customMetadata`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_cluster::TaskRequest;
 use lockstep_tasks::{Task, TaskOperation, TaskSummary};
-use lockstep_types::{ApiError, Digest, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, TaskUid};
 
 use super::Checker;
-use super::clock_errors::ClockErrorHistory;
 use super::tasks::ExpectedTask;
 use crate::engine::{compute_hash, parse_document_id};
 use crate::environment::SeededRandom;
@@ -30,12 +28,14 @@ pub struct Write {
     unrefused_attempt_count: u32,
     acknowledgement: Option<TaskSummary>,
     registered_uid: Option<TaskUid>,
-    /// When a node began to handle the first attempt. Scenarios do not record it.
+    /// When the first attempt reached a node.
     arrived_at: Option<Duration>,
     /// The same for the last attempt.
     last_arrived_at: Option<Duration>,
-    /// The hosts at which an attempt has arrived.
-    host_indexes: BTreeSet<usize>,
+    /// The attempts whose clients are still waiting.
+    open_attempt_count: u32,
+    /// The count of writes that had been sent when an attempt was last answered or abandoned.
+    sent_count_at_end: usize,
     /// When a node had processed the body. Scenarios do not record it.
     processed_at: Option<Duration>,
 }
@@ -51,7 +51,8 @@ impl Write {
             registered_uid: None,
             arrived_at: None,
             last_arrived_at: None,
-            host_indexes: BTreeSet::new(),
+            open_attempt_count: 0,
+            sent_count_at_end: usize::MAX,
             processed_at: None,
         }
     }
@@ -76,6 +77,7 @@ impl WriteHistory {
     pub fn begin_attempt(&mut self, write_id: usize) -> (TaskRequest, Option<Bytes>) {
         let write = &mut self.writes[write_id];
         write.unrefused_attempt_count += 1;
+        write.open_attempt_count += 1;
         (write.request.clone(), write.body.clone())
     }
 
@@ -104,23 +106,13 @@ impl WriteHistory {
         }
     }
 
-    /// Whether every attempt of `other_id` arrived over [`MAX_CONCURRENT_INTERVAL`] after every attempt
-    /// of `write_id`. `clock_errors` gives a further margin.
-    pub(super) fn precedes_all_attempts(
-        &self,
-        write_id: usize,
-        other_id: usize,
-        clock_errors: &ClockErrorHistory,
-    ) -> bool {
+    /// Whether `other_id` first arrived over [`MAX_CONCURRENT_INTERVAL`] after every attempt of
+    /// `write_id`, or was sent after all of them were answered or abandoned.
+    pub(super) fn precedes_all_attempts(&self, write_id: usize, other_id: usize) -> bool {
         let (write, other) = (&self.writes[write_id], &self.writes[other_id]);
-        write.last_arrived_at.zip(other.arrived_at).is_some_and(|(time, other_time)| {
-            let excess = other_time.saturating_sub(time + MAX_CONCURRENT_INTERVAL);
-            let since = write.arrived_at.unwrap_or(time);
-            !excess.is_zero()
-                && excess
-                    > clock_errors
-                        .get_max_error(&(&write.host_indexes | &other.host_indexes), since)
-        })
+        let times = write.last_arrived_at.zip(other.arrived_at);
+        times.is_some_and(|(time, other_time)| other_time > time + MAX_CONCURRENT_INTERVAL)
+            || (write.open_attempt_count == 0 && other_id >= write.sent_count_at_end)
     }
 
     /// Whether the node can have lost the reservation of `write_id`, which was closed at `closed_at`,
@@ -139,19 +131,29 @@ impl WriteHistory {
             && self.writes[write_id].body.as_ref().is_some_and(|body| !body.is_empty())
     }
 
-    /// Whether two writes go to one index, and do not name different documents.
-    pub(super) fn is_conflict(&self, left_id: usize, right_id: usize) -> bool {
-        let [left, right] = [left_id, right_id].map(|id| match &self.writes[id] {
-            Write {
-                request: TaskRequest { operation: TaskOperation::Index(operation), .. },
-                body,
-                ..
-            } => Some((operation.index_uid(), body.as_deref().and_then(parse_document_id))),
-            _ => None,
-        });
-        left.zip(right).is_some_and(|(left, right)| {
-            left.0 == right.0 && left.1.zip(right.1).is_none_or(|(a, b)| a == b)
-        })
+    /// Whether the write `later_id` must not pass `earlier_id`, by the table in docs/api.md.
+    pub(super) fn is_conflict(&self, earlier_id: usize, later_id: usize) -> bool {
+        use IndexOperation::{DeleteAllDocuments, DeleteDocumentsByFilter, UpdateSettings};
+        let [earlier, later] = [earlier_id, later_id].map(|id| &self.writes[id]);
+        let (TaskOperation::Index(first), TaskOperation::Index(second)) =
+            (&earlier.request.operation, &later.request.operation)
+        else {
+            return false;
+        };
+        let get_document_id = |write: &Write| write.body.as_deref().and_then(parse_document_id);
+        let document_ids = get_document_id(earlier).zip(get_document_id(later));
+        first.index_uid() == second.index_uid()
+            && match (first, second) {
+                _ if earlier.request.changes_version_attribute => true,
+                _ if later.request.changes_version_attribute => true,
+                (UpdateSettings { .. }, DeleteAllDocuments { .. }) => false,
+                (UpdateSettings { .. }, DeleteDocumentsByFilter { .. }) => false,
+                (UpdateSettings { .. }, other) | (other, UpdateSettings { .. }) => {
+                    !other.has_write_set()
+                }
+                _ if !(first.has_write_set() && second.has_write_set()) => true,
+                _ => document_ids.is_none_or(|(left, right)| left == right),
+            }
     }
 
     /// Chooses a write that is safe to repeat, often the newest, which may still be in progress.
@@ -194,12 +196,20 @@ impl WriteHistory {
 }
 
 impl Checker {
-    pub fn record_arrival(&mut self, write_id: usize, host_index: usize) {
+    /// An attempt reached its node `age` ago.
+    pub fn record_arrival(&mut self, write_id: usize, age: Duration) {
+        let (write, time) = (&mut self.writes.writes[write_id], self.now - age);
+        write.arrived_at = Some(write.arrived_at.map_or(time, |first| first.min(time)));
+        write.last_arrived_at = write.last_arrived_at.max(Some(time));
+        tracing::debug!(write_id, ?age, "write arrives");
+    }
+
+    /// The client of an attempt has its response, or has given up.
+    pub fn record_attempt_end(&mut self, write_id: usize) {
+        let sent_count = self.writes.count_writes();
         let write = &mut self.writes.writes[write_id];
-        write.arrived_at.get_or_insert(self.now);
-        write.last_arrived_at = Some(self.now);
-        write.host_indexes.insert(host_index);
-        tracing::debug!(write_id, "write arrives");
+        write.open_attempt_count -= 1;
+        write.sent_count_at_end = sent_count;
     }
 
     pub fn record_processed_body(&mut self, write_id: usize) {

@@ -50,27 +50,36 @@ impl Simulation {
     ) -> Response {
         let write = Write::new(request.clone(), None);
         request.custom_metadata = Some(self.checker.lock().writes.add_write(|_| write).to_string());
-        let response = Response::default();
-        let slot = response.clone();
-        self.hosts[index].spawn_operation(|node| async move {
-            let result = node.submit_task(request, None, || None).await;
-            drop(slot.set(result.map_err(|error| error.code)));
-        });
-        response
+        self.submit_write(index, request, None)
     }
 }
 
 #[test]
-fn writes_that_wait_for_a_new_leader_keep_their_order() {
+fn writes_that_wait_for_a_new_leader_revert_no_later_one() {
     run_scenario(|simulation, leader, followers| {
         simulation.crash_host(leader);
         let writes = [(0, FEED_BYTES), (0, SMALL_BYTES), (1, SMALL_BYTES), (2, SMALL_BYTES)].map(
             |(offset, body_bytes)| {
                 simulation.run_for_millis(80);
-                simulation.send_request(followers[offset], create_request(), 1, body_bytes)
+                let index = followers[offset];
+                (index, simulation.send_request(index, create_request(), 1, body_bytes))
             },
         );
-        assert_eq!(writes.map(|write| simulation.wait_for_uid(&write)), [1, 2, 3, 4].map(Ok));
+        simulation.assert_order_or_refusal(&writes);
+    });
+}
+
+#[test]
+fn election_refuses_no_write_without_a_conflict() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.crash_host(leader);
+        let writes = [0, 1, 2].map(|offset| {
+            simulation.run_for_millis(80);
+            simulation.send_request(followers[offset], create_request(), offset as u64, SMALL_BYTES)
+        });
+        for write in &writes {
+            assert_eq!(simulation.wait_for_uid(write).err(), None);
+        }
     });
 }
 
@@ -318,15 +327,25 @@ fn old_write_of_a_live_node_outlasts_a_pause_during_a_leader_change() {
     });
 }
 
+/// The node knows the leader's time only to within the delay of a heartbeat.
 #[test]
-fn write_through_a_distant_node_may_directly_follow_an_acknowledged_one() {
+fn write_through_a_distant_node_may_follow_one_of_that_node_or_one_before_its_delay() {
     run_scenario(|simulation, leader, followers| {
         let delays = list_links(followers[0]).map(|link| (link, Duration::from_millis(200)));
         simulation.router.lock().link_delays.extend(delays);
         simulation.run_for_millis(30_000);
         assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-        let result = simulation.run_request(followers[0], create_request(), SMALL_BYTES);
-        assert_eq!(result, Ok(2), "the second write is refused");
+        simulation.run_for_millis(200);
+        for uid in 2..5 {
+            assert_eq!(
+                simulation.run_request(followers[0], create_request(), SMALL_BYTES),
+                Ok(uid)
+            );
+        }
+        let first = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&first), Ok(5));
+        let second = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.assert_order_or_refusal(&[(leader, first), (followers[0], second)]);
     });
 }
 
@@ -365,7 +384,7 @@ fn write_follows_an_earlier_one_that_the_previous_leader_registered_after_its_ar
 }
 
 #[test]
-fn delayed_write_passes_a_later_one_in_the_queue() {
+fn delayed_write_reverts_no_later_one_in_the_queue() {
     run_scenario(|simulation, leader, followers| {
         let delay = Duration::from_millis(300);
         simulation.router.lock().link_delays.insert((followers[0], leader), delay);
@@ -373,12 +392,26 @@ fn delayed_write_passes_a_later_one_in_the_queue() {
         simulation.run_for_millis(60);
         simulation.router.lock().link_delays.clear();
         let feed = simulation.send_compressed_feed(leader, LEASE_DURATION, true);
-        assert_eq!([delayed, feed].map(|write| simulation.wait_for_uid(&write)), [Ok(1), Ok(2)]);
+        simulation.assert_order_or_refusal(&[(followers[0], delayed), (leader, feed)]);
     });
 }
 
 #[test]
-fn writes_wait_for_earlier_ones_while_several_nodes_are_slow() {
+fn delayed_write_is_not_refused_for_a_later_one_that_leaves_the_queue() {
+    run_scenario(|simulation, leader, followers| {
+        let delay = Duration::from_millis(300);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let delayed = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
+        simulation.run_for_millis(60);
+        simulation.router.lock().link_delays.clear();
+        let feed = simulation.send_compressed_feed(leader, LEASE_DURATION, false);
+        let results = [delayed, feed].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(results, [Ok(1), Err(ErrorCode::MalformedPayload)]);
+    });
+}
+
+#[test]
+fn write_neither_waits_for_an_earlier_one_nor_is_reverted_while_several_nodes_are_slow() {
     run_scenario(|simulation, leader, followers| {
         simulation.run_for_millis(3000);
         for follower in &followers[..2] {
@@ -393,7 +426,8 @@ fn writes_wait_for_earlier_ones_while_several_nodes_are_slow() {
         simulation.run_for_millis(60);
         simulation.router.lock().link_delays.clear();
         let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
-        assert_eq!([delayed, later].map(|write| simulation.wait_for_uid(&write)), [Ok(3), Ok(4)]);
+        assert!(simulation.wait_until(|_| later.get().is_some()) < WRITE_DURATION);
+        simulation.assert_order_or_refusal(&[(followers[0], delayed), (leader, later)]);
     });
 }
 

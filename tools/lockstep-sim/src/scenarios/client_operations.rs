@@ -93,13 +93,50 @@ impl Simulation {
         request: TaskRequest,
         body: BoxStream<'static, Result<Bytes, ApiError>>,
     ) -> Response {
-        let response = Response::default();
+        self.submit_write(index, request, Some(body))
+    }
+
+    /// The checker compares the order of registration with the arrival, which is `request_age` ago.
+    pub(super) fn submit_write(
+        &self,
+        index: usize,
+        request: TaskRequest,
+        body: Option<BoxStream<'static, Result<Bytes, ApiError>>>,
+    ) -> Response {
+        let (response, checker) = (Response::default(), self.checker.clone());
         let slot = response.clone();
+        let write_id = request.custom_metadata.as_deref().unwrap().parse().unwrap();
         self.hosts[index].spawn_operation(|node| async move {
-            let result = submit_admitted_write(&node, request, Some(body)).await;
+            checker.lock().record_arrival(write_id, request.client.request_age);
+            let result = submit_admitted_write(&node, request, body).await;
             drop(slot.set(result.map_err(|error| error.code)));
         });
         response
+    }
+
+    /// Takes conflicting writes of the document 1 in the order of their arrival, with their hosts.
+    /// Asserts that none reverts a later one, that one is refused only for a later one with a task or
+    /// one on another host, and that the retry of each refused write succeeds.
+    pub(super) fn assert_order_or_refusal(&mut self, writes: &[(usize, Response)]) {
+        let results = Vec::from_iter(writes.iter().map(|(_, write)| self.wait_for_uid(write)));
+        assert!(results.iter().flatten().is_sorted(), "a write has reverted another: {results:?}");
+        let first_uid =
+            self.checker.lock().get_task_count() - results.iter().flatten().count() as u64;
+        assert_eq!(results.iter().flatten().next(), Some(&first_uid), "{results:?}");
+        for (offset, (index, _)) in writes.iter().enumerate() {
+            let Err(error) = results[offset] else { continue };
+            assert_eq!(error, ErrorCode::NoQuorum);
+            let is_cause = |other: usize| {
+                results[other].is_ok() && (other > offset || writes[other].0 != *index)
+            };
+            assert!(
+                (0..writes.len()).any(is_cause),
+                "write {offset} of {results:?} is in no doubt"
+            );
+            let uid = self.checker.lock().get_task_count();
+            let retry = self.send_request(*index, create_request(), 1, SMALL_BYTES);
+            assert_eq!(self.wait_for_uid(&retry), Ok(uid), "the retry of write {offset}");
+        }
     }
 
     pub(super) fn wait_for_uid(&mut self, response: &Response) -> Result<TaskUid, ErrorCode> {

@@ -114,13 +114,13 @@ fn key_change_waits_until_a_leader_with_a_fast_clock_has_sampled_a_majority() {
 }
 
 /// Restarts a bare majority. For 30 s, the hosts at `leader_offsets` from the leader then have the
-/// rate error `drift`, and their wall clocks move by `step_micros` every 1.5 s.
-fn assert_gradual_error_is_ignored(
+/// rate error `drift`, and their wall clocks move by `step_micros` every 1.5 s. Returns another host.
+fn run_gradual_error(
     simulation: &mut Simulation,
     leader_offsets: &[usize],
     drift: f64,
     step_micros: i64,
-) {
+) -> usize {
     let running_count = simulation.hosts.len() / 2 + 1;
     assert_timestamp_is_right(simulation, &vec![0; running_count]);
     let leader = simulation.find_leader().expect("a task has just finished");
@@ -132,7 +132,16 @@ fn assert_gradual_error_is_ignored(
         }
         simulation.run_for_millis(1500);
     }
-    let reference = (0..running_count).find(|index| !faulty.contains(index)).unwrap();
+    (0..running_count).find(|index| !faulty.contains(index)).unwrap()
+}
+
+fn assert_gradual_error_is_ignored(
+    simulation: &mut Simulation,
+    leader_offsets: &[usize],
+    drift: f64,
+    step_micros: i64,
+) {
+    let reference = run_gradual_error(simulation, leader_offsets, drift, step_micros);
     assert_timestamp_matches_host(simulation, reference);
 }
 
@@ -158,18 +167,39 @@ fn two_clocks_with_small_forward_steps_move_no_timestamp_of_a_bare_majority() {
     });
 }
 
+/// Timestamps follow the wrong rate, stay between the running clocks, and are right again once the
+/// other voters answer and the true time has passed them.
+fn assert_rate_error_ends_with_other_voters(
+    simulation: &mut Simulation,
+    leader_offsets: &[usize],
+    drift: f64,
+) {
+    let reference = run_gradual_error(simulation, leader_offsets, drift, 0);
+    let (host_count, running_count) = (simulation.hosts.len(), simulation.hosts.len() / 2 + 1);
+    let read_clocks = |simulation: &Simulation| {
+        let hosts = &simulation.hosts[..running_count];
+        Vec::from_iter(hosts.iter().map(|host| host.clock.get_wall_time_micros()))
+    };
+    let min_time = read_clocks(simulation).into_iter().min().unwrap();
+    simulation.time_recovery();
+    let max_time = read_clocks(simulation).into_iter().max().unwrap();
+    let timestamp = simulation.get_node(reference).read_state(|state| state.last_timestamp());
+    assert!((min_time - 200_000..max_time).contains(&timestamp), "{timestamp}, from {min_time}");
+    simulation.start_hosts(&Vec::from_iter(running_count..host_count));
+    simulation.run_for_millis(15_000);
+    assert_timestamp_matches_host(simulation, reference);
+}
+
 /// Every node has the same readings as when the third clock has a low rate.
 #[test]
-#[should_panic(expected = ", expected")]
-fn two_clocks_with_a_high_rate_move_no_timestamp_of_a_bare_majority() {
-    run_scenario(|simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1, 2], 0.09, 0));
+fn two_clocks_with_a_high_rate_move_timestamps_only_until_the_other_voters_answer() {
+    run_scenario(|it, _, _| assert_rate_error_ends_with_other_voters(it, &[1, 2], 0.09));
 }
 
 /// Both nodes have the same readings as when the other clock has a high rate.
 #[test]
-#[should_panic(expected = ", expected")]
-fn clock_with_a_low_rate_among_two_running_voters_of_three_moves_no_timestamp() {
-    run_cluster(3, |simulation, _, _| assert_gradual_error_is_ignored(simulation, &[1], -0.09, 0));
+fn clock_with_a_low_rate_moves_timestamps_only_until_the_third_voter_answers() {
+    run_cluster(3, |it, _, _| assert_rate_error_ends_with_other_voters(it, &[1], -0.09));
 }
 
 #[test]
@@ -372,7 +402,6 @@ fn unsampled_clock_step_reorders_no_write_of_a_node_with_a_wrong_clock() {
 
 /// Neither node has any reading from before the step.
 #[test]
-#[should_panic(expected = "left: Ok(2)\n right: Err(NoQuorum)")]
 fn unsampled_clock_step_reorders_no_write_of_a_node_that_booted_with_the_new_time() {
     run_scenario(|simulation, leader, followers| {
         assert_order_across_unsampled_step(simulation, leader, followers, true, STEP_MICROS);
@@ -426,21 +455,24 @@ fn brief_backward_step_of_all_clocks_reorders_no_write() {
     });
 }
 
-/// The leader samples the step, so the median follows it.
 #[test]
-fn task_timestamps_follow_a_backward_step_of_all_clocks_after_a_delay() {
+fn task_timestamps_follow_a_backward_step_of_all_clocks_and_never_decrease() {
     run_scenario(|simulation, leader, _| {
+        let register_task = |simulation: &mut Simulation| {
+            let uid = simulation.run_request(leader, create_request(), SMALL_BYTES).unwrap();
+            simulation.get_node(leader).read_state(|state| state.get_task(uid).unwrap().enqueued_at)
+        };
         simulation.run_for_millis(20_000);
+        let first_timestamp = register_task(simulation);
         simulation.checker.lock().has_wall_clock_errors = true;
         simulation.hosts.iter().for_each(|host| host.clock.set_error(0.0, -STEP_MICROS));
-        for (delay_millis, expected_offset) in [(2000, STEP_MICROS as u64), (11_000, 0)] {
-            simulation.run_for_millis(delay_millis);
-            let uid = simulation.run_request(leader, create_request(), SMALL_BYTES).unwrap();
-            let node = simulation.get_node(leader);
-            let timestamp = node.read_state(|state| state.get_task(uid).unwrap().enqueued_at);
-            let expected = simulation.hosts[leader].clock.get_wall_time_micros() + expected_offset;
-            assert!(timestamp.abs_diff(expected) < 200_000, "{timestamp}, expected {expected}");
-        }
+        simulation.run_for_millis(2000);
+        let timestamp = register_task(simulation);
+        assert!((first_timestamp + 1..first_timestamp + 200_000).contains(&timestamp));
+        simulation.run_for_millis(11_000);
+        let timestamp = register_task(simulation);
+        let expected = simulation.hosts[leader].clock.get_wall_time_micros();
+        assert!(timestamp.abs_diff(expected) < 200_000, "{timestamp}, expected {expected}");
     });
 }
 
@@ -460,7 +492,8 @@ fn assert_order_across_unsampled_error(
     let earlier_arrival = simulation.now;
     simulation.run_for_millis(100);
     assert_eq!(simulation.run_request(leader, create_request(), SMALL_BYTES), Ok(1));
-    simulation.run_for_millis(300);
+    // The submitter's uncertainty is a tenth of the time since it was cut off.
+    simulation.run_for_millis(600);
     let later_arrival = simulation.now;
     slow_hosts.iter().for_each(|index| simulation.hosts[*index].clock.set_error(0.0, 0));
     simulation.kill_process(followers[1]);
@@ -479,7 +512,6 @@ fn slow_leader_clock_that_neither_node_has_sampled_reorders_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "left: Ok(2)\n right: Err(NoQuorum)")]
 fn slow_majority_of_clocks_that_neither_node_has_sampled_reorders_no_write() {
     run_scenario(|simulation, leader, followers| {
         let slow_hosts = [leader, followers[2], followers[3]];

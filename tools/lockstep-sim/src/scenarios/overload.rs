@@ -9,7 +9,7 @@ use lockstep_cluster::TaskRequest;
 use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
 
-use super::client_operations::{SMALL_BYTES, submit_admitted_write};
+use super::client_operations::{SMALL_BYTES, create_request, submit_admitted_write};
 use super::{LEASE_DURATION, run_cluster};
 use crate::host::STEP_DURATION;
 use crate::simulation::Simulation;
@@ -203,5 +203,49 @@ fn idle_cluster_admits_many_simultaneous_writes() {
         simulation.run_steps(2 * SECOND, |_| {});
         (0..2 * CAPACITY).for_each(|_| load.send_write(simulation, VALID_INDEX.into()));
         load.assert_no_overload_refusal(simulation);
+    });
+}
+
+#[test]
+fn burst_refuses_a_write_with_a_key_only_if_no_request_with_that_key_can_take_effect() {
+    run_cluster(3, |simulation, leader, followers| {
+        let send_attempt = |simulation: &Simulation, index, key: &str| {
+            let request = TaskRequest { idempotency_key: Some(key.into()), ..create_request() };
+            let (request, body) = simulation.record_request(request, 2, SMALL_BYTES);
+            (simulation.submit_request(index, request.clone(), body.clone()), request, body)
+        };
+        let load = Load::new(simulation, &followers[..1]);
+        load.run(simulation, 3 * CAPACITY, 2 * SECOND, get_single_index);
+        let mut exchanges = Vec::new();
+        for number in 0..20 {
+            // The original is pending on the leader, or is registered.
+            let (original, request, body) = send_attempt(simulation, leader, &number.to_string());
+            load.run(simulation, 3 * CAPACITY, SECOND / 50 * (number + 1), get_single_index);
+            let retry = simulation.submit_request(followers[0], request, body);
+            let (other, ..) = send_attempt(simulation, followers[0], &format!("other-{number}"));
+            exchanges.push([original, retry, other]);
+        }
+        let mut refused_count = 0;
+        for responses in exchanges {
+            let [original, retry, other] = responses.map(|it| simulation.wait_for_uid(&it));
+            assert_eq!(retry, Ok(original.unwrap()));
+            refused_count += usize::from(other == Err(ErrorCode::TooManyRequests));
+        }
+        assert!(refused_count >= 5, "only {refused_count} new keys are refused");
+    });
+}
+
+#[test]
+fn overloaded_node_without_a_leader_denies_no_write_with_a_key() {
+    run_cluster(3, |simulation, leader, followers| {
+        let load = Load::new(simulation, &followers[..1]);
+        load.run(simulation, 3 * CAPACITY, 2 * SECOND, get_single_index);
+        simulation.crash_host(leader);
+        simulation.crash_host(followers[1]);
+        load.run(simulation, 3 * CAPACITY, SECOND / 2, get_single_index);
+        let request = TaskRequest { idempotency_key: Some("key".into()), ..create_request() };
+        let errors = [create_request(), request]
+            .map(|request| simulation.run_request(followers[0], request, SMALL_BYTES).err());
+        assert_eq!(errors, [ErrorCode::TooManyRequests, ErrorCode::WriteOutcomeUnknown].map(Some));
     });
 }

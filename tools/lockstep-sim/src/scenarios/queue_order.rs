@@ -230,15 +230,16 @@ fn delayed_large_write_does_not_deadlock_with_a_later_settings_change() {
 }
 
 #[test]
-fn writes_of_two_nodes_keep_their_order_through_a_long_election() {
+fn writes_of_two_nodes_revert_no_later_one_through_a_long_election() {
     run_scenario(|simulation, leader, followers| {
         simulation.crash_host(leader);
         followers[2..].iter().for_each(|follower| simulation.pause_host(*follower, 1800));
         let writes = [0, 1, 0, 1, 0, 1].map(|offset| {
             simulation.run_for_millis(60);
-            simulation.send_request(followers[offset], create_request(), 1, SMALL_BYTES)
+            let index = followers[offset];
+            (index, simulation.send_request(index, create_request(), 1, SMALL_BYTES))
         });
-        assert_eq!(writes.map(|write| simulation.wait_for_uid(&write)), [1, 2, 3, 4, 5, 6].map(Ok));
+        simulation.assert_order_or_refusal(&writes);
     });
 }
 
@@ -421,7 +422,7 @@ fn pipelined_request_does_not_postdate_a_write_across_two_stalls() {
     });
 }
 
-/// The earlier write cannot pass the held one, which has no arrival time.
+/// The earlier write is queued behind the later one and a held one.
 fn assert_new_leader_refuses_an_inverted_write<const IS_TRUNCATED: bool>() {
     run_scenario(|simulation, _, _| {
         // Only the budget truncates a task that a queued write pins.
@@ -446,7 +447,8 @@ fn assert_new_leader_refuses_an_inverted_write<const IS_TRUNCATED: bool>() {
         } else {
             simulation.run_for_millis(30_000);
             let floor = simulation.get_node(leader).read_state(|state| state.retention().floor);
-            assert!(floor.is_none_or(|floor| floor.task_uid < 3), "the pinned task is truncated");
+            let is_pinned = floor.is_none_or(|floor| floor.task_uid < 3);
+            assert!(is_pinned || earlier.get().is_some(), "the pinned task is truncated");
         }
         simulation.change_leader(leader, followers[1]);
         drop(held);
@@ -505,7 +507,7 @@ fn delayed_write_follows_a_later_one_only_after_an_operator_has_failed_it() {
             let request = TaskRequest::new(TaskOperation::Index(operation));
             let mut checker = simulation.checker.lock();
             let write_id = checker.writes.add_write(|_| Write::new(request.clone(), None));
-            checker.record_arrival(write_id, followers[0]);
+            checker.record_arrival(write_id, Duration::ZERO);
             (TaskRequest { custom_metadata: Some(write_id.to_string()), ..request }, simulation.now)
         });
         let run_write = |simulation: &mut Simulation,

@@ -1,5 +1,6 @@
 //! A long write queue adds no work while it waits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,15 +17,19 @@ const WRITE_COUNT: usize = 200;
 const STAGED_BYTES: usize = 140_000;
 
 impl Simulation {
-    /// Sends conflicting writes to the host `index`, which wait behind the one queued write.
+    /// Sends conflicting writes to the host `index`, which wait behind the one queued write. Returns
+    /// them in the order of the queue, which may differ among simultaneous ones.
     fn queue_many_writes(&mut self, index: usize, write_count: usize) -> Vec<Response> {
-        let writes = Vec::from_iter((0..write_count).map(|_| {
+        let writes = BTreeMap::from_iter((0..write_count).map(|_| {
             self.run_for_millis(2);
-            self.send_request(index, create_request(), 1, SMALL_BYTES)
+            let (request, body) = self.record_request(create_request(), 1, SMALL_BYTES);
+            (request.custom_metadata.clone(), self.submit_request(index, request, body))
         }));
         self.wait_for_queue_length(index, write_count + 1);
         self.run_for_millis(5000);
-        writes
+        self.get_node(index).read_state(|state| {
+            state.queued_writes().skip(1).map(|it| writes[&it.custom_metadata].clone()).collect()
+        })
     }
 
     /// Returns two attempts of one write with an idempotency key.

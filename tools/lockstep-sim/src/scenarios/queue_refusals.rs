@@ -54,7 +54,7 @@ fn delayed_write_in_the_queue_is_compared_with_a_later_task_after_checkpoints() 
                 simulation.change_leader(std::mem::replace(&mut leader, target), target);
             }
             simulation.run_for_millis(20_000);
-            assert!(write.get().is_none(), "the write has not waited");
+            assert!(expected.is_some() || write.get().is_none(), "the write has not waited");
             drop(held);
             assert_eq!(simulation.wait_for_uid(&write).err(), expected);
             simulation.wait_for_truncation();
@@ -94,13 +94,12 @@ fn new_leader_refuses_no_queued_write_for_a_task_that_passed_it() {
 }
 
 #[test]
-fn new_leader_keeps_the_sorted_order_of_queued_writes() {
+fn new_leader_refuses_a_write_that_is_queued_behind_later_ones() {
     run_scenario(|simulation, leader, followers| {
         let feed = simulation.queue_feed(followers[0], 8);
         let (mut request, body) = simulation.record_request(create_request(), 1, SMALL_BYTES);
         let arrived_at = simulation.now;
         simulation.run_for_millis(40);
-        // More writes than one `MoveWrite` names.
         let later_writes = Vec::from_iter(
             (0..70).map(|_| simulation.send_request(leader, create_request(), 1, SMALL_BYTES)),
         );
@@ -109,8 +108,11 @@ fn new_leader_keeps_the_sorted_order_of_queued_writes() {
         let earlier = simulation.submit_request(followers[1], request, body);
         simulation.run_for_millis(12_000);
         simulation.change_leader(leader, followers[2]);
-        assert_eq!([feed, earlier].map(|write| simulation.wait_for_uid(&write)), [Ok(1), Ok(2)]);
+        let results = [feed, earlier].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(results, [Ok(1), Err(ErrorCode::NoQuorum)]);
         assert!(later_writes.iter().all(|write| simulation.wait_for_uid(write).is_ok()));
+        let retry = simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
+        assert_eq!(simulation.wait_for_uid(&retry), Ok(72));
     });
 }
 
@@ -177,16 +179,12 @@ fn new_drift_refuses_no_unlisted_write() {
     assert_new_drift_refuses_no_write::<0>();
 }
 
-/// A known issue. A write of this age is listed before it is confirmed.
 #[test]
-#[should_panic(expected = "a write without a conflict is refused")]
 fn new_drift_refuses_no_listed_write() {
     assert_new_drift_refuses_no_write::<250>();
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a truncated task counts as a conflict")]
 fn queued_write_is_not_refused_for_a_task_beyond_the_retention_budget() {
     run_scenario(|simulation, _, _| {
         simulation.restart_with_config(|config| config.replica.retention_budget_bytes = Some(0));
@@ -219,9 +217,8 @@ fn new_leader_refuses_no_old_queued_write_for_an_earlier_task_under_drift() {
     });
 }
 
-/// A known issue. After the step, the first task's timestamp is above that of the write's arrival.
+/// After the step, the first task's timestamp is above that of the write's arrival.
 #[test]
-#[should_panic(expected = "an earlier task counts as a later one")]
 fn new_leader_refuses_no_write_for_a_task_before_a_backward_clock_step() {
     run_scenario(|simulation, leader, followers| {
         simulation.run_for_millis(3000);

@@ -3,6 +3,7 @@
 //! that the model finds a counterexample without it.
 
 mod disk_trust;
+mod leader_time;
 mod lease;
 mod lease_duration;
 mod read_routing;
