@@ -1,7 +1,10 @@
 //! A hypervisor stops the leader together with its clocks, for less than an election timeout. The
-//! other nodes then overestimate the leader's time.
+//! other nodes then overestimate the leader's time. That is a limit (docs/promises.md): the length of
+//! the freeze is added to the interval in which writes are simultaneous.
 
 use std::time::Duration;
+
+use lockstep_types::ErrorCode;
 
 use super::client_operations::{SMALL_BYTES, create_request};
 use super::run_scenario;
@@ -37,7 +40,7 @@ fn assert_order_after_freeze(
     simulation.run_for_millis(wait_millis);
     set_delay(simulation, (submitter, leader), freeze_millis + 100);
     let earlier = simulation.send_request(submitter, create_request(), 1, SMALL_BYTES);
-    simulation.run_for_millis(35);
+    simulation.run_for_millis(freeze_millis + 35);
     let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
     simulation.wait_until(|_| earlier.get().is_some());
     simulation.router.lock().link_delays.clear();
@@ -46,7 +49,7 @@ fn assert_order_after_freeze(
 }
 
 #[test]
-fn write_that_arrives_after_a_freeze_of_the_leader_reverts_no_later_one() {
+fn write_reverts_none_that_is_later_by_more_than_a_freeze_of_the_leader() {
     run_scenario(|simulation, _, _| {
         for freeze_millis in [60, 120, 300] {
             for wait_millis in [0, 80, 500] {
@@ -57,7 +60,7 @@ fn write_that_arrives_after_a_freeze_of_the_leader_reverts_no_later_one() {
 }
 
 #[test]
-fn write_of_a_node_that_learns_late_of_a_freeze_reverts_no_later_one() {
+fn write_of_a_node_that_learns_late_of_a_freeze_has_the_same_bound() {
     run_scenario(|simulation, _, _| {
         for freeze_millis in [120, 300] {
             assert_order_after_freeze(simulation, 2, [freeze_millis, 0, 150]);
@@ -66,11 +69,15 @@ fn write_of_a_node_that_learns_late_of_a_freeze_reverts_no_later_one() {
 }
 
 #[test]
-fn freeze_of_the_leader_refuses_no_write_that_arrives_a_heartbeat_later() {
+fn freeze_of_the_leader_refuses_only_the_first_write_of_each_node() {
     run_scenario(|simulation, leader, followers| {
         simulation.run_for_millis(2000);
         simulation.freeze_host(leader, 300);
         simulation.run_for_millis(150);
+        for &index in followers {
+            let result = simulation.run_request(index, create_request(), SMALL_BYTES);
+            assert_eq!(result, Err(ErrorCode::NoQuorum));
+        }
         for (uid, index) in (1..).zip(followers.repeat(3)) {
             assert_eq!(simulation.run_request(index, create_request(), SMALL_BYTES), Ok(uid));
         }
