@@ -1,0 +1,85 @@
+# Write order by leader time
+
+## Problem
+
+Release 0.3.0 sorted writes by arrival times that it converted between nodes with wall clocks, and
+patched each way in which those can be wrong: drift detection, a history of log times, delayed backward
+steps, and `MoveWrite` entries. Four bugs remained, one of which reverted a later price. To give late
+writes time to arrive, it also delayed all writes after a delay of any two nodes. A leader that stalled
+for 150 ms every 3 s raised the median acknowledgement from 6 to 506 ms.
+
+Every arrival, reply and pass scanned all pending writes. A write older than 200 ms was listed, which
+added log entries and comparisons, so latency lowered capacity, and a burst stopped all writes.
+
+## The rule
+
+A leader time is a term and the time since that term's first commit, on the leader's monotonic clock.
+Every append carries it. A write's `earliest` is the best time that its node had received before its last
+byte, plus 90% of the interval since. Its `latest` is the time at which the leader receives an attempt,
+less 90% of the stated age. Writes keep the order in which they reach the leader. One is refused if a
+conflicting registered task's `latest` is over 22.5 ms after its `earliest`, which is 25 ms on any
+tolerated clock, unless one process received both and its own clock rules that out.
+
+| Option, in [the model](../experiments/write-order) | Result |
+| --- | --- |
+| The rule | No violation in 30,000 random fault schedules. Each of five mutations has some |
+| No clock: only the last heartbeat bounds `earliest` | Safe, and refuses 111 of 300 sequential writes in a healthy cluster, against 0 |
+| Pending predecessors count too | Refuses a write because of an abandoned one, in 25 of 200 runs |
+| Times of a leader without a commit count | 18 of 6,000 schedules misorder: its predecessor can still register writes |
+
+## A leader frozen with its clock
+
+The others then overestimate leader time. 376 of 6,000 such schedules misorder, and 41 if a write whose
+bounds contradict each other is refused. That is built.
+
+The first guess was that the answer to the first attempt closes the rest: its time, less 111% of the
+write's age, is a lower bound that no freeze of the leader can raise. With it 37 schedules still misorder,
+all with a task of an earlier term. It also puts every write in doubt while answers queue. Not built.
+
+Those 37 are a limit. Take a heartbeat at leader time 0, a write A that reaches a follower 40 ms later, a
+write B that the leader registers at leader time 10, and then a crash of the leader. Without a freeze, A
+follows B, and may be the same client's next write. With a freeze of 200 ms after the heartbeat, B is
+170 ms later than A. The other nodes see only that B's append took 200 ms longer, which a slow network
+also causes. A rule that is safe in the second run must refuse A in the first, which is the rule without
+a clock. The error is at most the length of the freeze.
+
+The samples from before a freeze contradicted every write for 1.6 s. A node now discards them at the
+first such refusal. Discarding them whenever a few heartbeats are late would lose the good samples of a
+busy node.
+
+## Writes that wait for a new leader
+
+The model accepts 0.1 refusals for each election, at 400 writes a minute on 20 ids. But a planned restart
+must fail no request, and with the plain rule `rolling_restart_fails_no_request` failed 1 of 6 runs. The
+waiting writes reach the new leader in any order, and each has its `earliest` in one term and its `latest`
+in the next, so any two are in doubt. Three changes, not measured separately:
+
+- A new leader gives out no position for 1.5 heartbeat intervals, and then in the order of age.
+- The first attempt of a term has the payload. Before, the oldest writes lost a round trip to `Incomplete`.
+- Such a write has a second lower bound, a negative time on the new leader's clock. Two writes that have
+  waited for `t` are in doubt only if they are less than about `t / 5` apart.
+
+A trace then showed followers without any time of the new term: the commit index that a lagging follower
+gets is of an earlier term. The leader now sends its time to all once it has committed.
+
+## The leader's cost
+
+A write that cannot proceed waits for one other write, and runs again when that one changes. Conflicts
+are found in an inverted index from ids to writes, one for the listed writes and one for the recent tasks.
+Write sets are read once, and only for a write that meets a listed one or is in doubt. The task state's
+queue and its closed ids, which every replica scanned for every task, have indexes too.
+
+What still grows: a write set of over 1,024 ids is compared with each later write, a settings change
+visits all pending writes, and a poll names all queued writes of its node, so polls are spaced by 20 µs
+for each. A write in doubt skips the tasks of its own process one by one if they share an id with it.
+
+Every write is confirmed by one token. So every refusal of the leader is final, and no write is listed
+only to be confirmed or refused. An unlisted write is listed once a ready one has waited 50 ms for it. A
+load that delays all writes alike lists none. The leader refuses a write beyond 4,096 unlisted ones.
+
+## Beside release 0.3.0
+
+An old node's strict bounds name the new leader's boot clock, which that leader converts. An old leader
+gets strict bounds from the last `clock.read`, which is sampled every 100 ms while it leads. A task of an
+old leader has no bound. Counting it as received at the election would refuse every write that waits
+through that election, as soon as any task is truncated. Its timestamp therefore decides, as in 0.3.0.
