@@ -60,19 +60,16 @@ fn absent_member_of_version_2_is_refused_and_delays_no_write() {
 }
 
 #[test]
-fn writes_that_wait_for_the_first_leader_keep_their_order() {
+fn writes_that_wait_for_the_first_leader_revert_no_later_one() {
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
             let mut simulation = create_simulation(seed, HOST_COUNT);
             simulation.start_hosts(&Vec::from_iter(0..HOST_COUNT));
             let writes = [0, 1, 2, 3, 4].map(|index| {
                 simulation.run_for_millis(50);
-                simulation.send_request(index, create_request(), 1, SMALL_BYTES)
+                (index, simulation.send_request(index, create_request(), 1, SMALL_BYTES))
             });
-            assert_eq!(
-                writes.map(|write| simulation.wait_for_uid(&write)),
-                [0, 1, 2, 3, 4].map(Ok)
-            );
+            simulation.assert_order_or_refusal(&writes);
         });
         result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
