@@ -28,12 +28,6 @@ impl DocumentFormat {
     pub fn is_csv(self) -> bool {
         matches!(self, Self::Csv { .. } | Self::StrictCsv { .. })
     }
-
-    /// The format in which a cluster of `cluster_version` accepts the documents of an index.
-    pub fn select_for_stored_documents(cluster_version: u32) -> Self {
-        const STORED_NDJSON_VERSION: u32 = 3;
-        if cluster_version >= STORED_NDJSON_VERSION { Self::StoredNdjson } else { Self::Ndjson }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -21,9 +21,9 @@ fn find_refusal_cause(view: &ClusterView) -> Option<String> {
     // A new node passes through the memberships of the past, which do not concern it.
     (!names.is_empty() && view.members.contains_key(&view.node_id)).then(|| {
         format!(
-            "this node refuses every earlier release until `{names}` has joined with support for \
-             cluster version {MIN_CLUSTER_VERSION}. Stop all nodes and then start them with this \
-             release, or first do a rolling upgrade to release 0.3.0 without `--max-cluster-version`"
+            "this node refuses every earlier release while members are below cluster version \
+             {MIN_CLUSTER_VERSION}: `{names}`. Stop all nodes and then start them with this release, \
+             or first do a rolling upgrade to release 0.3.0 without `--max-cluster-version`"
         )
     })
 }

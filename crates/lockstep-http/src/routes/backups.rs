@@ -175,8 +175,7 @@ pub(super) async fn restore_settings(api: &Api, request: &mut Request, _: &Acces
 
 /// An index can hold documents that one upload would be refused, because several updates built them.
 pub(super) async fn restore_documents(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
-    let cluster_version = api.node.read_state(|state| state.cluster_version());
-    let format = DocumentFormat::select_for_stored_documents(cluster_version);
+    let format = DocumentFormat::StoredNdjson;
     let operation = IndexOperation::WriteDocuments {
         index_uid: request.index_uid.clone(),
         method: WriteMethod::Replace,
