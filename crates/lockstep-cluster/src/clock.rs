@@ -249,9 +249,9 @@ impl ClusterClock {
                 let voters = view.list_other_voters();
                 join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;
                 // A leader of release 0.3.0 orders this node's writes by the last sample.
-                let has_old_leader =
-                    view.get_leader().is_some_and(|it| it.engine_version < LEADER_TIME_VERSION);
-                let is_urgent = has_old_leader || !self.has_majority(&view);
+                let has_old_voter =
+                    view.list_other_voters().any(|(_, it)| it.engine_version < LEADER_TIME_VERSION);
+                let is_urgent = has_old_voter || !self.has_majority(&view);
                 sleep(if is_urgent { RETRY_INTERVAL * 5 } else { SAMPLE_INTERVAL }).await;
             };
             let changed_view = self.consensus.wait_for_view(|current| {

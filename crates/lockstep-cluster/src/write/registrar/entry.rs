@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::AbortHandle;
 use lockstep_tasks::{ArrivalBound, LeaderTime, RequestId};
-use lockstep_types::{ApiError, PayloadId, PayloadRef, TimestampMicros};
+use lockstep_types::{ApiError, PayloadId, PayloadRef};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -66,9 +66,8 @@ pub(super) enum Confirmation {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Doubt {
     Unexamined,
-    /// Holds the end of the time that is concurrent with the write, and the same for the timestamps
-    /// of earlier releases.
-    Open(LeaderTime, TimestampMicros),
+    /// Holds the end of the time that is concurrent with the write.
+    Open(LeaderTime),
     Resolved,
 }
 

@@ -83,13 +83,11 @@ impl Session<'_> {
             return Ok(());
         }
         let time = compute_concurrency_end(entry.earliest.leader_time);
-        let mut timestamp = 0;
         if self.recent_tasks.max_older_time > time {
-            timestamp = self.compute_concurrent_timestamp(position);
-            self.load_tasks(time, timestamp)?;
+            self.load_tasks(time, self.compute_concurrent_timestamp(position))?;
         }
         if self.order.detect_doubt(position, time) {
-            self.get_entry(position).doubt = Doubt::Open(time, timestamp);
+            self.get_entry(position).doubt = Doubt::Open(time);
             self.recent_tasks.doubts.insert((time, position));
         }
         Ok(())
@@ -98,13 +96,18 @@ impl Session<'_> {
     /// A task of an earlier release has only its timestamp. Returns the last one that is concurrent
     /// with the write, as that release would.
     fn compute_concurrent_timestamp(&self, position: Position) -> TimestampMicros {
-        let (context, submission) =
-            (&self.registrar.context, self.entries[&position].get_submission());
-        let Some(claim) = submission.arrival else { return 0 };
+        let (context, entry) = (&self.registrar.context, &self.entries[&position]);
+        let Some(claim) = entry.get_submission().arrival else { return 0 };
         let now = context.consensus.leader_clock().read_own_time(self.term);
-        let sent_at = submission.sent_at.filter(|time| time.term == self.term);
-        let transit_micros = now.micros.abs_diff(sent_at.map_or(0, |time| time.micros));
-        let age = claim.max_age + Duration::from_micros(transit_micros);
+        let earliest = entry.earliest_in_term.unwrap_or_default().max(entry.earliest.leader_time);
+        let age = match earliest.term == self.term {
+            true => Duration::from_micros(now.micros.abs_diff(earliest.micros)),
+            // The submitter had no time of this term, so the attempt may be as old as the term.
+            false => {
+                let term_age = Duration::from_micros(now.micros.unsigned_abs());
+                claim.max_age + term_age.max(context.get_time() - entry.times.received_at)
+            }
+        };
         let age_micros = age.saturating_sub(MAX_CONCURRENT_INTERVAL).as_micros() as u64;
         context.clock.get_earliest_time_micros().saturating_sub(age_micros)
     }
@@ -141,7 +144,8 @@ impl Session<'_> {
         position: Position,
     ) -> Result<Option<Position>, ApiError> {
         let entry = &self.entries[&position];
-        let Doubt::Open(time, timestamp) = entry.doubt else { return Ok(None) };
+        let Doubt::Open(time) = entry.doubt else { return Ok(None) };
+        let timestamp = self.compute_concurrent_timestamp(position);
         let (earliest, time_in_term) =
             (entry.earliest, entry.earliest_in_term.map(compute_concurrency_end));
         let is_later = |write: &OrderedWrite| {
@@ -180,7 +184,7 @@ impl Session<'_> {
     }
 
     pub(super) fn resolve_doubt(&mut self, position: Position) {
-        if let Doubt::Open(time, _) =
+        if let Doubt::Open(time) =
             std::mem::replace(&mut self.get_entry(position).doubt, Doubt::Resolved)
         {
             self.recent_tasks.doubts.remove(&(time, position));

@@ -236,7 +236,7 @@ impl Session<'_> {
             submitter: submission.submitter.clone(),
             queued_at: timestamp,
             first_unchecked_uid: Some(match entry.doubt {
-                Doubt::Open(..) => self.recent_tasks.get_first_uid(),
+                Doubt::Open(_) => self.recent_tasks.get_first_uid(),
                 _ => TaskUid::MAX,
             }),
             earliest_arrival: Some(entry.earliest),
