@@ -174,6 +174,45 @@ fn an_import_skips_no_line_of_a_misquoted_cell() {
 }
 
 #[test]
+fn no_line_inside_a_misquoted_or_truncated_cell_becomes_a_document() {
+    let mut tails = Vec::from(
+        [
+            "K1,\"Kit for 15\"\nB1,2 sets,front\nand bolts\",Brenner",
+            "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nand bolts\",Brenner",
+            "K1,\"Kit for 15\", 16 inch:\nB1,2 sets,front\nnuts, bolts\",Brenner",
+            "K1,\"Kit \"Pro\", contains:\nB1,2 sets,front\nnuts, bolts\",Brenner",
+            "K1,\"Hose 1/2\" kit with\nB1,2 sets,front\nthread 3/4\"\",Brenner",
+            "K1,\"Kit with\nB1,2 sets,front\n3\" pipe and \"Pro\"\",Brenner",
+            "K1,Brenner,\"Kit for 15\"\nB1,2 sets,front\nthread 3/4\"\"",
+            "K1,\"Kit:\nB1,15\" disc,front\nB2,2 sets,rear\nand bolts\",Brenner",
+            "K1,\"Kit for 15\" wheels:\n\"Premium\" pads,2,front\nB2,2 sets,rear\nand bolts\",Brenner",
+            "K1,Brenner,\"Kit 15\" wide:\nB1,2,front\n\"",
+            "K1,\"Disc 15\",front\nGolf,Polo\",Ate",
+            "K1,\"Pad, size 10\",5\nB1,2 sets,rear\nC,Type A\",5",
+            "K1,5,\"Pad, size 10\"\nB1,2 sets,rear\nC,5,Type A\"",
+        ]
+        .map(|row| format!("{row}\nA2,Wiper 22\",Ate\n")),
+    );
+    let text_lines = "B1,2 sets,front\n".to_owned() + &"text\n".repeat(20);
+    tails.push(format!("K1,\"Kit for 15\"\n{text_lines}size 8\",Ate\n"));
+    tails.push(format!("K1,Ate,\"Kit for 15\"\n{text_lines}size 8\"\n"));
+    tails.push(format!("K1,\"Kit for 15\"\n{}size 8\",Ate\n", "B1,2 sets,front\n".repeat(100)));
+    let inner_lines = "B1,2 sets,front\nB2,disc 15\"\",rear\nB3,\"\"Pro\"\" pad,rear\nand bolts";
+    for first_line in ["K1,Brenner,\"Kit for 15\"\" wheels:", "K1,\"Kit,\nlarge\",\"Contents:"] {
+        let lengths = 0..=inner_lines.len();
+        tails.extend(lengths.map(|length| format!("{first_line}\n{}", &inner_lines[..length])));
+    }
+    for tail in tails {
+        let file = format!("id,name,brand\nA1,\"Pad, front\",Ate\n{tail}");
+        // A file that is truncated inside a doubled quote is valid.
+        assert!(upload_file(CSV, &file).is_err() || file.ends_with('"'), "{file:?}");
+        let documents = import_valid_rows(&file).unwrap_or_default();
+        let is_written = |it: &Value| ["A1", "K1", "A2"].iter().any(|id| it["id"] == *id);
+        assert!(documents.iter().all(is_written), "{file:?} yields {documents:?}");
+    }
+}
+
+#[test]
 fn a_text_formula_is_refused() {
     for (file, line) in [
         ("id,ean\nA,1\n=\"00123\",2\n", 3),

@@ -387,8 +387,11 @@ fn an_outdated_write_changes_no_newer_value_of_a_history_that_begins_in_version_
             let ambiguous_keys = list_keys_below_old_arrays(&old_document, write, old_count + 2);
             let document = json!(read_last_document(&engine));
             assert!(ambiguous_keys.iter().all(|key| document.get(key).is_none()), "{history}");
+            // From version 4, a dotted key may also fail unless it is newer than all writes of version 2.
+            let has_unknown_history =
+                new_version > 3 && write.0 <= old_count + 2 && write.1.contains("\"p.");
             let is_refused = error == Some(ErrorCode::InvalidDocumentVersion)
-                && (!ambiguous_keys.is_empty() || new_version > 3 && write.1.contains("\"p."))
+                && (!ambiguous_keys.is_empty() || has_unknown_history)
                 && document == old_document;
             assert!(
                 is_refused || error.is_none() && actual == expected,
