@@ -53,7 +53,10 @@ impl Dictionary {
             };
             let end =
                 normalized.is_boundary(start).then(|| (start + 1..=longest_end).rfind(is_word_end));
-            position = end.flatten().unwrap_or(longest_end);
+            // Another word may start inside a match that is no word.
+            let find_next_start =
+                || (start + 1..longest_end).find(|&it| normalized.is_boundary(it));
+            position = end.flatten().or_else(find_next_start).unwrap_or(longest_end);
             if let Some(end) = end.flatten() {
                 let range = normalized.locate(start)..normalized.locate(end);
                 visit(range, &create_term(&normalized.text[start..end]));

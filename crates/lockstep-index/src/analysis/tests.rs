@@ -235,6 +235,39 @@ fn a_dictionary_word_splits_no_other_word() {
     }
 }
 
+/// The model tries each start and each end that is not between two letters or two digits.
+#[test]
+fn dictionary_words_are_the_leftmost_longest_matches_between_word_boundaries() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut generate_text = |max_length| {
+        let length = random.random_range(1..=max_length);
+        String::from_iter((0..length).map(|_| ['a', 'b', '1', '-'][random.random_range(0..4)]))
+    };
+    for _ in 0..5000 {
+        let words = Vec::from_iter((0..6).map(|_| generate_text(6)));
+        let text = generate_text(40);
+        let is_boundary = |&offset: &usize| {
+            let (before, after) = text.split_at(offset);
+            [&['a', 'b'][..], &['1']]
+                .iter()
+                .all(|it| !(before.ends_with(*it) && after.starts_with(*it)))
+        };
+        let (mut expected, mut position) = (Vec::new(), 0);
+        for start in (0..text.len()).filter(is_boundary) {
+            let matches =
+                words.iter().filter(|it| start >= position && text[start..].starts_with(*it));
+            if let Some(end) = matches.map(|word| start + word.len()).filter(is_boundary).max() {
+                expected.push(start..end);
+                position = end;
+            }
+        }
+        let mut actual = Vec::new();
+        let dictionary = super::dictionary::Dictionary::new(words.iter()).unwrap();
+        dictionary.visit_words(&text, |range, _| actual.push(range));
+        assert_eq!(actual, expected, "{text} with {words:?}");
+    }
+}
+
 #[test]
 fn tags_are_separators_and_entities_are_decoded() {
     let options = TokenizerOptions::default();
