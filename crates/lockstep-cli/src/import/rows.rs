@@ -95,6 +95,7 @@ impl Rows {
             }
         })?;
         rows.columns.extend(header.labels);
+        rows.is_modified |= header.differs_in_version_2;
         rows.preamble =
             source.sheet.as_ref().map_or(header.text, |sheet| sheet.rejects_header.clone());
         Ok(rows)
@@ -266,4 +267,43 @@ fn find_repeated_ids(
         }
     }
     (conflicts, repeated_positions)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use lockstep_ingest::payload::convert_payload_to_ndjson;
+
+    use super::*;
+
+    /// A node of release 0.3.0 may still apply the rules of cluster version 2.
+    #[test]
+    fn a_file_is_uploaded_unchanged_only_if_no_cluster_version_reads_other_documents() {
+        let amounts = ["1049", "1.049", "34,90", "34.90", "$ 1.049", "$ 34,90", "1,049 €", "$-"];
+        let (format, mut unchanged_count) = (DocumentFormat::Csv { delimiter: None }, 0);
+        let build_files =
+            |first| amounts.map(|it| format!("id;price:number\nA1;{first}\nA2;{it}\n"));
+        let files = amounts.into_iter().flat_map(build_files);
+        for file in files.chain(["id;price :number\nA1;5\n".to_owned()]) {
+            let source = Source { bytes: file.clone().into(), format, charset: None, sheet: None };
+            let rows = Rows::read(&source, &ReadOptions::default()).unwrap();
+            if !rows.equals_source() {
+                continue;
+            }
+            unchanged_count += 1;
+            for version in 2..=lockstep_types::ENGINE_VERSION {
+                let result =
+                    convert_payload_to_ndjson(format, Arc::new(file.clone()), version, 1 << 20);
+                if let Ok(documents) = result {
+                    assert_eq!(
+                        documents.unwrap(),
+                        rows.encode_ndjson(),
+                        "{file:?} in version {version}"
+                    );
+                }
+            }
+        }
+        assert!(unchanged_count > 10, "unchanged_count is {unchanged_count}");
+    }
 }

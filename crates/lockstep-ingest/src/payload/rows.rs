@@ -60,6 +60,8 @@ pub struct PayloadHeader {
     pub text: Vec<u8>,
     /// The header cells before any renaming.
     pub labels: Vec<String>,
+    /// Whether a node of an earlier release at cluster version 2 may read other documents.
+    pub differs_in_version_2: bool,
 }
 
 struct Record {
@@ -132,10 +134,18 @@ pub fn read_payload_rows(
     }
     let mark = if is_decoded { super::BYTE_ORDER_MARK } else { b"" };
     let Some(header) = full_header else {
-        return Ok(PayloadHeader { text: mark.into(), labels: vec![] });
+        return Ok(PayloadHeader {
+            text: mark.into(),
+            labels: vec![],
+            differs_in_version_2: false,
+        });
     };
     let preamble = &bytes[..records.first().map_or(bytes.len(), |record| record.range.start)];
-    Ok(PayloadHeader { text: [mark, preamble].concat(), labels: header.list_source_labels() })
+    Ok(PayloadHeader {
+        text: [mark, preamble].concat(),
+        labels: header.list_source_labels(),
+        differs_in_version_2: header.differs_in_version_2,
+    })
 }
 
 fn split_records(

@@ -56,6 +56,8 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) has_decimal_point: bool,
     /// Whether a cell of a string column is an amount with a decimal comma.
     pub(super) has_text_decimal_comma: bool,
+    /// Whether the rules of version 2 may give other documents for a payload that `rules` accept.
+    pub differs_in_version_2: bool,
 }
 
 impl CsvHeader {
@@ -66,12 +68,15 @@ impl CsvHeader {
         rules: CsvRules,
     ) -> Result<Self, SyntaxError> {
         let mut names = HashSet::new();
-        let mut columns = Vec::new();
+        let (mut columns, mut differs_in_version_2) = (Vec::new(), false);
         for source_label in parser.iterate_cells()?.map(str::trim) {
             let label = &*rename_label(source_label, renamed_labels);
             let (name, column_type) = match split_type(label) {
                 Some((name, column_type)) if rules == CsvRules::Version2 => (name, column_type),
-                Some((name, column_type)) => (name.trim_end(), column_type),
+                Some((name, column_type)) => {
+                    differs_in_version_2 |= name.ends_with(char::is_whitespace);
+                    (name.trim_end(), column_type)
+                }
                 // Data frame libraries write their row index as an unnamed first column.
                 None if label.is_empty() && !columns.is_empty() => (label, ColumnType::Unnamed),
                 None => (label, ColumnType::String),
@@ -103,6 +108,7 @@ impl CsvHeader {
             has_decimal_comma: false,
             has_decimal_point: false,
             has_text_decimal_comma: false,
+            differs_in_version_2,
         })
     }
 
@@ -173,13 +179,17 @@ impl CsvHeader {
             };
             let text = (!cell.iter().all(is_known)).then(|| str::from_utf8(cell).ok()).flatten();
             let Some(text) = text else { continue };
-            if let Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) =
-                self.rules.parse_number(text)
-            {
-                *has_point |= mark == DecimalMark::Point;
-                *has_comma |= mark == DecimalMark::Comma;
-                self.has_decimal_comma |= *has_comma;
-                self.has_decimal_point |= *has_point;
+            match self.rules.parse_number(text) {
+                Some(NumberSpelling::Unambiguous { decimal_mark: Some(mark), .. }) => {
+                    *has_point |= mark == DecimalMark::Point;
+                    *has_comma |= mark == DecimalMark::Comma;
+                    self.has_decimal_comma |= *has_comma;
+                    self.has_decimal_point |= *has_point;
+                }
+                spelling @ Some(_) => {
+                    self.differs_in_version_2 |= spelling != CsvRules::Version2.parse_number(text);
+                }
+                None => {}
             }
         }
     }
