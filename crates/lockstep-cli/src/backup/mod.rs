@@ -50,12 +50,19 @@ pub struct BackupOptions {
     connection: ConnectionOptions,
 }
 
-/// Refuses `s3://bucket` and `host:/path`, which would silently name a directory on this machine.
+/// Whether `component` has a colon, other than between two digits as in a time.
+fn has_remote_prefix(component: &str) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    (component.split_once(':'))
+        .is_some_and(|(before, after)| !(before.ends_with(is_digit) && after.starts_with(is_digit)))
+}
+
+/// Refuses `s3://bucket` and `host:path`, which would silently name a directory on this machine.
 pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new().try_map(|path| {
         let first_component = path.iter().next().unwrap_or_default().to_string_lossy();
         ensure!(
-            !first_component.ends_with(':'),
+            !has_remote_prefix(&first_component),
             "expected a local directory, and `{first_component}` begins a URL. Mount the remote \
              storage, or write `./{}` for a directory of that name",
             path.display()
@@ -222,4 +229,15 @@ pub async fn create_backup(options: BackupOptions) -> Result<()> {
         }
     }
     writer.create_generation(&cluster, 0, false).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_colon_outside_a_time_makes_a_name_remote() {
+        assert!(["s3:", "host1:backups", "user@nas:2027"].into_iter().all(has_remote_prefix));
+        assert!(!["backups", ".", "backup-2027-01-09T02:00:00"].into_iter().any(has_remote_prefix));
+    }
 }

@@ -16,7 +16,10 @@ use crate::undo_outcomes::{read_ids, take_backup};
 #[tokio::test]
 async fn backup_commands_refuse_a_url_and_create_nothing() -> Result<()> {
     let working_directory = tempfile::tempdir()?;
-    for location in ["s3://bucket/catalog", "S3:/bucket", "file:///backups", "user@host:/backups"] {
+    let urls = ["s3://bucket/catalog", "S3:/bucket", "file:///backups"];
+    for location in
+        urls.into_iter().chain(["user@host:/backups", "host1:backups/catalog", "nas:2027"])
+    {
         for command in [&["backup"][..], &["restore"], &["restore-index", "--index=parts"]] {
             let mut process = Command::new(env!("CARGO_BIN_EXE_lockstep"));
             process.args(command).arg(location).current_dir(&working_directory);
