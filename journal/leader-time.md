@@ -83,3 +83,31 @@ An old node's strict bounds name the new leader's boot clock, which that leader 
 gets strict bounds from the last `clock.read`, which is sampled every 100 ms while it leads. A task of an
 old leader has no bound. Counting it as received at the election would refuse every write that waits
 through that election, as soon as any task is truncated. Its timestamp therefore decides, as in 0.3.0.
+
+Five sequential clients, each changing one id as fast as it can, ran through a rolling upgrade of three nodes
+with nine handovers. Three early versions refused 6 to 8 of about 11,000 writes, nearly all at a handover between
+releases. One write's age loaded tasks that then counted for every write, a retry's wait was counted twice, and an
+old voter's sample was up to a second old when it became the leader. The last version refused none, in one run.
+
+## Cost
+
+Three nodes and the load generator shared four cores of a busy machine. Each write changed one of 20,000 prices.
+The release builds alternated, three runs of 5 s each, and the new one also has the admission limit of the receiving node.
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| 16 connections: writes a second | 1,998, 1,769, 1,869 | 1,813, 1,686, 1,860 |
+| 16 connections: the leader's CPU time for a write, in µs | 595, 677, 600 | 702, 722, 598 |
+| 900 connections: writes a second | 4,427, 3,679, 4,226 | 5,648, 4,393, 6,835 |
+| 900 connections: the leader's CPU time for a write, in µs | 296, 324, 295 | 297, 314, 240 |
+| 900 connections: writes refused as in doubt | 0 | 3, 5 and 2 of 23,000 to 36,000 |
+
+With stalls of 150 ms every 3 s, the median acknowledgement rises by at most 1 ms, against 500 ms. A write has as
+many messages as before. A new leader's first write waits 75 ms instead of 150 ms.
+
+`rolling_restart_fails_no_request` can still fail on a starved machine. At a load average near 75, with two runs
+sharing four cores, it failed 4 of 8 times. Two were the followers without a time, fixed since. In the other two
+a write was overtaken by 50 to 100 ms, which 0.3.0 would have sorted unless the later write was already proposed.
+
+The write path, the clocks and the task state shrank from 8,526 to 8,352 lines without tests. The estimate was 1,100
+fewer. It had left out the indexes and wakeups that make the leader's cost constant, and the code for 0.3.0.

@@ -1,5 +1,7 @@
 # The write queue
 
+[leader-time.md](leader-time.md) has the present rules of arrival, confirmation and listing.
+
 ## Problem
 
 A large write is prepared before it gets a uid ([preparation.md](preparation.md)), so a price change
