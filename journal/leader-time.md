@@ -62,6 +62,13 @@ in the next, so any two are in doubt. Three changes, not measured separately:
 A trace then showed followers without any time of the new term: the commit index that a lagging follower
 gets is of an earlier term. The leader now sends its time to all once it has committed.
 
+## The kernel's arrival time
+
+The model took it as exact. An independent check on real processes showed that it could be too late, as in
+0.3.0: an age of up to 10 ms counted as 0, and a stall between `TCP_INFO` and the clock reading postdated the
+write by the whole stall. With injected stalls, about half of 40 writes reverted a later one in each case. The
+arrival is now an interval, from a clock reading before the call, less the age and one tick, to at most 21 ms later.
+
 ## The leader's cost
 
 A write that cannot proceed waits for one other write, and runs again when that one changes. Conflicts

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 /// A request that follows the accept this soon may have waited for it, behind a TLS handshake.
 const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 
-/// The kernel counts the time since the last data in ticks of up to this length. A time of one tick
-/// would swap requests that are less far apart.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+/// A reading of the kernel's time since the last data is repeated if it takes longer than this.
+const MAX_READING_DURATION: Duration = Duration::from_millis(1);
+const MAX_READING_COUNT: usize = 16;
 
 /// The node may have been paused during a longer request, so those pipelined behind it have waited too.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
@@ -49,7 +49,8 @@ impl ClientSocket {
         self.responded_at.map(|time| time.elapsed())
     }
 
-    /// When the current request reached this machine, or had its turn if it was pipelined.
+    /// When the current request reached this machine, or had its turn if it was pipelined. The result
+    /// is never too late, and at most two kernel ticks and `MAX_READING_DURATION` too early.
     pub(crate) fn get_arrival_time(&self) -> Instant {
         self.get_last_data_time(self.responded_at)
     }
@@ -78,21 +79,25 @@ impl ClientSocket {
     }
 
     fn get_last_data_time(&self, min_time: Option<Instant>) -> Instant {
-        let mut age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
-        if let Some(min_time) = min_time {
-            age = age.min(min_time.elapsed());
+        let mut time = None;
+        for _ in 0..MAX_READING_COUNT {
+            // A stall after this line makes the result earlier, and never later.
+            let started_at = Instant::now();
+            let age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
+            time = started_at.checked_sub(age + get_tick_duration());
+            if started_at.elapsed() <= MAX_READING_DURATION {
+                break;
+            }
         }
-        if age <= MAX_TICK_DURATION {
-            age = Duration::ZERO;
-        }
-        Instant::now().checked_sub(age).unwrap_or(self.accepted_at)
+        time.max(min_time).unwrap_or(self.accepted_at)
     }
 }
 
 /// Returns when a newly accepted `socket` was connected, if it already has bytes.
 pub(crate) fn find_backlog_start(socket: RawFd) -> Option<Instant> {
+    let started_at = Instant::now();
     let state = (count_unread_bytes(socket) > 0).then(|| read_tcp_state(socket))??;
-    Instant::now().checked_sub(state.time_since_send)
+    started_at.checked_sub(state.time_since_send + get_tick_duration())
 }
 
 pub(crate) fn is_socket_closed(socket: RawFd) -> bool {
@@ -131,6 +136,20 @@ fn read_tcp_state(socket: RawFd) -> Option<TcpState> {
     })
 }
 
+/// The unit in which the kernel counts the times of [`TcpState`], which is at most 10 ms.
+#[cfg(target_os = "linux")]
+fn get_tick_duration() -> Duration {
+    let mut resolution = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes one `timespec`.
+    unsafe { libc::clock_getres(libc::CLOCK_MONOTONIC_COARSE, &mut resolution) };
+    Duration::from_nanos(resolution.tv_nsec as u64)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn get_tick_duration() -> Duration {
+    Duration::ZERO
+}
+
 #[cfg(not(target_os = "linux"))]
 fn read_tcp_state(_socket: RawFd) -> Option<TcpState> {
     None
@@ -143,6 +162,23 @@ mod tests {
     use std::os::fd::AsRawFd;
 
     use super::*;
+
+    const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+
+    #[test]
+    fn a_request_that_is_read_late_is_never_postdated() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        let socket = ClientSocket::new(server.as_raw_fd());
+        for delay_millis in 0..15 {
+            client.write_all(b"a").unwrap();
+            server.read_exact(&mut [0]).unwrap();
+            let received_at = Instant::now();
+            std::thread::sleep(Duration::from_millis(delay_millis));
+            assert!(socket.get_arrival_time() <= received_at, "read {delay_millis} ms late");
+        }
+    }
 
     #[test]
     fn a_pipelined_request_arrives_when_its_predecessor_is_answered() {
@@ -182,9 +218,9 @@ mod tests {
             client.write_all(&requests[early_bytes..]).unwrap();
             let (server, _) = listener.accept().unwrap();
             server.peek(&mut [0]).unwrap();
-            // A stall of this thread within one call makes its result later.
+            // A stall of this thread within one call makes its result earlier.
             let starts = (0..3).filter_map(|_| find_backlog_start(server.as_raw_fd()));
-            assert!((min_time..max_time).contains(&starts.min().unwrap()), "{early_bytes} bytes");
+            assert!((min_time..max_time).contains(&starts.max().unwrap()), "{early_bytes} bytes");
         }
     }
 

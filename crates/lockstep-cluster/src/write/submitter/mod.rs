@@ -34,6 +34,9 @@ use crate::background_tasks::BackgroundTasks;
 use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
 
+/// How early `ClientState::last_byte_time` may be: two ticks of the slowest kernel, and the reading.
+const MAX_LAST_BYTE_TIME_ERROR: Duration = Duration::from_millis(21);
+
 /// A write that has reached the front of the queue, and blocks later writes to its indexes until it
 /// is registered. Dropping it abandons the write.
 pub struct HeldTask {
@@ -201,15 +204,18 @@ impl Writer {
 
     /// Returns the boot times between which the last byte arrived.
     async fn wait_for_last_byte(&self, local: &LocalState) -> Range<Duration> {
-        let (context, mut time) = (&self.node.replica.context, local.started_at);
+        let context = &self.node.replica.context;
+        let (mut time, mut end) = (local.started_at, local.started_at);
         if let Some(mut receiver) = local.client.last_byte_time.clone() {
             // Without a sender the body is incomplete, and staging it fails.
             let instant = receiver.wait_for(Option::is_some).await.ok().and_then(|time| *time);
-            time = context
-                .get_time()
-                .saturating_sub(instant.map_or(Duration::ZERO, |it| it.elapsed()));
+            // A stall between these readings widens the period.
+            let before = context.get_time();
+            let age = instant.map_or(Duration::ZERO, |it| it.elapsed());
+            time = before.saturating_sub(age);
+            end = context.get_time().saturating_sub(age.saturating_sub(MAX_LAST_BYTE_TIME_ERROR));
         }
-        let Some(connection) = &local.client.connection else { return time..time };
+        let Some(connection) = &local.client.connection else { return time..end };
         let now = context.get_time();
         let min_time = time.min(now.saturating_sub(connection.get_max_request_age()));
         let pauses = &self.submitter.registrar.pauses;
@@ -218,8 +224,8 @@ impl Writer {
             duration = duration.min((time + elapsed).saturating_sub(now));
         }
         match duration > MAX_CONCURRENT_INTERVAL && connection.has_later_bytes() {
-            true => time.saturating_sub(duration)..time,
-            false => time..time,
+            true => time.saturating_sub(duration)..end,
+            false => time..end,
         }
     }
 

@@ -88,7 +88,7 @@ pub struct ClientState {
     pub connection: Option<Arc<dyn ClientConnection>>,
     /// The body size that the client announced, or 0.
     pub declared_bytes: u64,
-    /// Receives the time at which the request's last byte reached this machine, which may be long
+    /// Receives a lower bound of when the request's last byte reached this machine, which may be long
     /// before the body stream ends. If `None`, that was `request_age` ago.
     pub last_byte_time: Option<watch::Receiver<Option<Instant>>>,
 }
