@@ -4,7 +4,6 @@ use std::borrow::Cow;
 
 use compact_str::CompactString;
 use foldhash::HashSet;
-use smallvec::SmallVec;
 
 use crate::{Settings, is_path_within, iterate_parent_paths};
 
@@ -83,20 +82,17 @@ const QUANTITY_NAMES: [&str; 6] = ["of", "price", "cost", "stock", "count", "qua
 /// Later searchable attributes share this rank.
 const MAX_ATTRIBUTE_RANK: usize = 14;
 
-/// The lowercase words of a path in snake, kebab or camel case. Each price update calls this, so a
-/// short path allocates nothing.
-fn split_path_words(path: &str) -> SmallVec<[CompactString; 4]> {
-    let (mut spaced, mut is_after_lowercase) = (CompactString::default(), false);
+/// The lowercase words of a path in snake, kebab or camel case.
+fn split_path_words(path: &str) -> Vec<String> {
+    let mut spaced = String::with_capacity(path.len() + 4);
+    let mut is_after_lowercase = false;
     for character in path.chars() {
         spaced.extend((is_after_lowercase && character.is_uppercase()).then_some('_'));
-        match character.is_ascii() {
-            true => spaced.push(character.to_ascii_lowercase()),
-            false => spaced.push_str(&super::normalize_text(character.encode_utf8(&mut [0; 4]))),
-        }
+        super::push_normalized(character, &mut spaced);
         is_after_lowercase = character.is_lowercase();
     }
     let words = spaced.split(|character: char| !character.is_alphabetic());
-    words.filter(|word| !word.is_empty()).map(CompactString::new).collect()
+    words.filter(|word| !word.is_empty()).map(str::to_owned).collect()
 }
 
 /// Whether the attribute at `path` classifies a document, judging by its name.
@@ -106,6 +102,14 @@ pub fn is_category_attribute(path: &str) -> bool {
 
 /// Whether `path` has a word such as `sku`, and no later word names something else, as in `oemBrand`.
 pub(crate) fn has_part_number_name(path: &str) -> bool {
+    // Each indexed price and stock level passes here, and this test allocates nothing.
+    let starts_name = |bytes: &[u8]| {
+        let bytes = [0, 1, 2].map(|index| bytes[index].to_ascii_lowercase());
+        CODE_NAMES.iter().any(|name| name.as_bytes().starts_with(&bytes))
+    };
+    if path.is_ascii() && !path.as_bytes().windows(3).any(starts_name) {
+        return false;
+    }
     let words = split_path_words(path);
     let Some(index) = words.iter().rposition(|word| CODE_NAMES.contains(&&**word)) else {
         return false;
@@ -128,7 +132,7 @@ fn is_data_key(key: &str) -> bool {
 /// How surely the name `path` denotes a title. Lower is surer.
 fn rate_title_name(path: &str) -> Option<u8> {
     let owned_words = split_path_words(path);
-    let mut words: Vec<&str> = owned_words.iter().map(CompactString::as_str).collect();
+    let mut words: Vec<&str> = owned_words.iter().map(String::as_str).collect();
     // A language code, as in `title_de`.
     words.pop_if(|last| last.len() == 2 && *last != "id" && *last != "no" && owned_words.len() > 1);
     let is_title = |word: &str| TITLE_NAMES.contains(&word);
@@ -177,7 +181,7 @@ pub(crate) fn get_title_priority(
         let is_fallback = || fallback_title == Some(attribute);
         return rate_title_name(attribute).or_else(|| is_fallback().then_some(2)).map(Some);
     }
-    let is_foreign = |word: &CompactString| {
+    let is_foreign = |word: &String| {
         let word = word.as_str();
         OTHER_NAMES.contains(&word)
             || CATEGORY_NAMES.contains(&word)

@@ -349,6 +349,27 @@ fn a_number_with_many_groups_matches_any_spelling_in_any_attribute() {
 }
 
 #[test]
+fn the_examples_of_the_manual_match() {
+    let [first, second, third] = ["KLT.0412-30", "284F6130", "15400-PLM-A002"];
+    let matches = [
+        (first, &["klt041230", "KL T0 412/30", "klt4123", "0412-30"][..]),
+        (second, &["284F", "F61", "6130"]),
+        (third, &["15400-PLM-A0", "PLM-A02", "PLM-A2"]),
+    ];
+    for settings in [json!({}), json!({"partNumberAttributes": ["sku"]})] {
+        let check_query = |query, expected: &[&str]| {
+            check_queries(settings.clone(), &[first, second, third], &[(query, expected)])
+        };
+        for (number, queries) in matches {
+            queries.iter().for_each(|query| check_query(*query, &[number]));
+        }
+        for query in ["KLT 30 0412", "KLT.0413-30", "84F", "PLM-A20", "PLM-A0002"] {
+            check_query(query, &[]);
+        }
+    }
+}
+
+#[test]
 fn zeros_match_no_other_digit() {
     for settings in [json!({}), json!({"partNumberAttributes": ["sku"]})] {
         for (number, other) in [

@@ -1,0 +1,77 @@
+# Part numbers: three rules instead of special cases
+
+## Problem
+
+In release 0.3.0 a part disappeared while its number was typed. 700 real numbers among 35,316 (Rebrickable's
+LEGO parts and PCPartPicker's model numbers) were typed key by key in 2,937 spellings:
+
+| Spellings in which | `sku`, default settings | `partNumberAttributes` | Now, both |
+| --- | --- | --- | --- |
+| The part disappeared | 46 | 11 | 0 |
+| The complete number was not first | 37 | 0 | 0 |
+
+There were two causes. An attribute named `sku` had its own, weaker rules. And keys lacked leading zeros, which
+padded keys, literal heads and up to 60 prefixes per query repaired for some spellings each.
+
+## Decision
+
+The rules are in [the manual](../docs/search.md#part-numbers). The index has each suffix as written, and again
+without leading zeros if that differs. A query without leading zeros is a plain lookup. Any other walks the trie and
+forks where a value may have more zeros. The term of a whole value ends in its zero count and a hash of its
+spelling, so each degree of equality is a prefix of it.
+
+| Option | Result |
+| --- | --- |
+| Look up the prefix without zeros, and check the stored documents | Not built: `009` has every number that starts with 9 as a candidate |
+| Index every choice of dropped zeros | Not built: the count is a product over the runs of digits |
+| Suffixes only as written, and a walk for every query with a digit | Built. It removes four lines and 2 of 486 bytes per document, and searches for numbers took 7-15% more CPU time. The whole mix was equal within the noise |
+| **Both forms, and a walk only for leading zeros** | Below |
+
+## Cost
+
+Thousands of instructions per search by cachegrind, in `time_searches` on a million documents after 300 updates.
+The new build also has the new tokenizer. Instructions omit cache misses; three alternating runs of CPU time on a
+loaded machine agreed, relative to the pages without text in the same run.
+
+| Search | `partNumberAttributes` | Default settings |
+| --- | --- | --- |
+| Complete number | 324 → 272 | 369 → 299 |
+| Partial number | 675 → 611 | 1,846 → 1,418 |
+| Unknown number | 961 → 901 | 1,651 → 1,400 |
+| Prefix | 1,743 → 1,755 | 1,709 → 1,708 |
+| Typo | 2,285 → 2,297 | 2,262 → 2,282 |
+| Words with a vehicle | 1,138 → 1,147 | 1,131 → 1,142 |
+| The whole mix | 1,225 → 1,220 | 1,327 → 1,287 |
+| Generating and indexing a document | 171.7 → 172.2 | 203.9 → 208.7 |
+| Bytes per document | 487 → 486 | 585 → 540 |
+
+nDCG@10 on the test half of WANDS is 0.743. No request is refused.
+
+**The source grew by about 95 lines, against a goal of less.** The query side lost 97 and the ranking model 56, but
+the walk adds 91, and the repairs below the rest. A walk by repeated prefix lookups would be about 80 lines
+shorter, and was not built because its cache misses would not overlap.
+
+## Where the three rules alone were wrong
+
+| Case | Addition |
+| --- | --- |
+| `oem: "1K0615301 1K0615302"` and sentences lost their numbers as words | Such a value is also text, unless the setting lists its attribute |
+| `numberOfDoors` and `oemPrice` became part numbers | A later word of the name can cancel the earlier one |
+| `1/2` was the complete number of the part `12` | A fraction or a lone decimal is first a size |
+| `Bosch 0986494524` returned only a part that cites it | With a separate long word, all words decide |
+| `NGK 462` lost the part on the way to `NGK 4629` | Partial matches count beside a neighbor that the document has |
+| That made `0 492` match any part with `492` and a stock of 0, and unknown numbers 13% slower | A short piece never matches beside another number |
+
+## Differences from release 0.3.0
+
+25,630 generated requests ran on both builds and both settings. Samples of each kind of difference showed:
+
+| Difference | Reason |
+| --- | --- |
+| Fewer hits by default, in 39% of the prefixes | The digits of a `sku` are no words, so `27LQ625S-P` no longer finds `GS27QC` |
+| More hits | Suffixes match by default, and prefixes match beside a brand. With fewer than 20 complete matches, a few queries now allow missing words |
+| Another order | The start of a number precedes its end, and equal zeros precede other zeros |
+| Seven queries of one or two digits lost the title that they were cut from | `36` is the complete number of a part, so it is no prefix of `3693` |
+| Three mistyped numbers lost the similar part | A different number is a different part |
+
+`AB 01234` no longer finds `AB1234X`, because a query's zeros are never dropped. `M8x1.25` finds the `sku` `M8X125`.
