@@ -87,3 +87,22 @@ The index has the same size, and the mix has the same responses.
 
 The rules add about 620 source lines, of which 400 are for tokens, and 490 lines of tests. One kind of request is newly
 refused: a federation with mixed `distinct` that removes a hit with several values.
+
+## Regressions found by a second comparison
+
+A comparison with release 0.3.0 on invented catalogs, and on 14,500 typed queries of the two parts lists, found these.
+
+| Fault | Rule | Rejected |
+| --- | --- | --- |
+| `bolt m8` missed `skus.size: "M8 x 30"`, and `regulator 2.5` missed `referenceVoltage`: their numbers were no words | An attribute whose name continues after the part number word is both text and a part number | More names that are no part number: no such list is complete. Only the last word: `crossReferences.bosch` would lose its suffixes |
+| `washer series 6` missed `modelNumber`, and `1K0615301 belt` a list with `/` | A value with a word of five letters, or a list with `,`, `/` or a bar, is text too | |
+| `DN15-1/2` and `DN 15-1/2` missed each other | The first also has the mixed number, as a variant in documents and as a code in queries | One token: `1/2 valve` would lose `DN15-1/2` |
+| `G1` tied `G 1` with `G 1-1/2` | The key of the whole number differs, and counts as an equivalent | |
+| `piston 030` lost `.030` | The digits after `.0` are a variant | All digits: `25 mm` would match `.25 mm`. So `223 rem` needs a synonym for `.223` |
+| `C10K12` ranked `C10K1800` with `SAS 12.0` first | In a title, a completion after the same letters loses 3 points instead of 5. The pair for `proximity` proves it, so there is no further lookup | |
+
+CPU time with these changes, relative to the build without them, in four runs of both on the same two cores: 0.96-1.06 for
+loading 170,000 parts, 0.98-1.02 for typed queries, and 1.00-1.04 for those that end like `C10K12`.
+
+**Open.** `v1.1` ties `v1.1` with `v1.10`, because they have one term. Storing the spelling as the word would make phrases
+compare spellings, and cost each code a further lookup.

@@ -187,15 +187,15 @@ fn is_code_value(tokens: &TokenList) -> bool {
 }
 
 /// Whether a value may be text or a list rather than one part number: it has no digit, a hard
-/// separator, two pieces of five characters between spaces, or two words of three letters.
+/// separator, two list elements of five characters, two words of three letters, or one of five.
 pub(super) fn may_be_text(text: &str, tokens: &TokenList) -> bool {
-    let has_two = |is_piece: fn(&&str) -> bool| text.split(' ').filter(is_piece).nth(1).is_some();
+    let is_long = |piece: &&str| piece.len() > MAX_CODE_WORD_BYTES;
+    let mut words = (text.split(' '))
+        .filter(|piece| piece.len() >= MIN_PARTIAL_KEY_BYTES && !piece.contains(char::is_numeric));
     !text.contains(char::is_numeric)
         || tokens.iter().skip(1).any(|token| token.gap == Gap::Hard)
-        || has_two(|piece| piece.len() > MAX_CODE_WORD_BYTES)
-        || has_two(|piece| {
-            piece.len() >= MIN_PARTIAL_KEY_BYTES && !piece.contains(char::is_numeric)
-        })
+        || text.split([' ', ',', '/', '|', '\n']).filter(is_long).nth(1).is_some()
+        || words.next().is_some_and(|first| is_long(&first) || words.next().is_some())
 }
 
 /// Calls `visit` with the code of a value, if it has one, and for a part number with each suffix. The

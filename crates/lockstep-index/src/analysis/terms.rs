@@ -51,8 +51,19 @@ pub enum ValueKind {
     PartNumber,
     /// A value of another attribute with the name of a part number. It may also be text.
     NamedPartNumber,
+    /// The same for a name that continues with another word, as `oemFitment` does. It is also text.
+    TextAndPartNumber,
     /// Any other JSON number or boolean.
     Scalar,
+}
+
+/// Whether the last word of `path` is one such as `sku`, or the `no` of `oem_no`, if it has such a word.
+pub(crate) fn ends_with_part_number_name(path: &str) -> bool {
+    let name = path.trim_end_matches(|it: char| !it.is_alphabetic());
+    let lowercase_start = name.trim_end_matches(char::is_lowercase);
+    let word = &name[lowercase_start.trim_end_matches(char::is_uppercase).len()..];
+    super::has_part_number_name(word)
+        || ["no", "nr", "id", "code", "codes"].iter().any(|it| word.eq_ignore_ascii_case(it))
 }
 
 /// Whether token `index` is an article, preposition or conjunction that stands alone. Such a word
@@ -105,7 +116,7 @@ pub fn write_code_pair_key(letters: &str, number: &str, key: &mut String) {
 
 impl TokenList {
     /// If token `index` has a few letters and a number follows it, calls `visit` with their keys: that
-    /// of the number, and for a mixed number that of its whole number.
+    /// of the number, and for a mixed number that of its whole number and a hyphen.
     #[inline]
     pub fn visit_code_pair_keys(
         &self,
@@ -119,12 +130,26 @@ impl TokenList {
             && number.kind == TokenKind::Number
             && number.gap != Gap::Hard
         {
-            let whole_number = split_mixed_number(number).map(|(whole, _)| whole);
+            let whole_number =
+                split_mixed_number(number).map(|(whole, _)| &number.text[..=whole.len()]);
             for number in [number.term].into_iter().chain(whole_number) {
                 write_code_pair_key(letters.text, number, key);
                 visit(key);
             }
         }
+    }
+
+    /// If token `index` is the whole number in a text such as `DN15-1/2`, returns the term of the mixed
+    /// number. They are two tokens, because the letters and the number may be a separate size.
+    #[inline]
+    pub fn join_mixed_number(&self, index: usize) -> Option<String> {
+        let whole = self.get(index).filter(|it| it.gap == Gap::None && it.text.len() <= 2)?;
+        let fraction = self.get(index + 1).filter(|it| it.kind == TokenKind::Number)?;
+        (is_integer(whole)
+            && fraction.gap != Gap::Hard
+            && fraction.text.contains('/')
+            && split_mixed_number(fraction).is_none())
+        .then(|| [whole.text, fraction.text].join("-"))
     }
 }
 
@@ -187,11 +212,17 @@ pub fn visit_variants(
         TokenKind::Number if is_integer(token) => {
             if let Some((digits, token_count)) = join_size_digits(tokens, index) {
                 visit(&digits, token_count);
+            } else if let Some(number) = tokens.join_mixed_number(index) {
+                visit(&number, 2);
             }
         }
         TokenKind::Number => {
             if token.text != token.term {
                 visit(token.text, 1);
+            }
+            // The digits of `.030` spell no other size, unlike those of `.5`.
+            if token.text.starts_with(".0") {
+                visit(&token.text[1..], 1);
             }
             if let Some((whole, fraction)) = split_mixed_number(token) {
                 visit(whole, 1);
@@ -235,9 +266,12 @@ pub(crate) fn visit_terms(
     mut visit: impl FnMut(Namespace, &str, u32),
 ) -> u32 {
     let (mut position, mut previous) = (first_position, None);
-    let is_part_number = matches!(kind, ValueKind::PartNumber | ValueKind::NamedPartNumber);
-    let is_text =
-        !is_part_number || (kind == ValueKind::NamedPartNumber && may_be_text(text, tokens));
+    let (is_part_number, is_text) = match kind {
+        ValueKind::PartNumber => (true, false),
+        ValueKind::NamedPartNumber => (true, may_be_text(text, tokens)),
+        ValueKind::TextAndPartNumber => (true, true),
+        ValueKind::Text | ValueKind::Title | ValueKind::Scalar => (false, true),
+    };
     for (index, token) in tokens.iter().enumerate() {
         position += if index == 0 { 0 } else { token.position_increment };
         if !is_text {

@@ -109,7 +109,12 @@ fn tokens_of_any_text_are_ordered_ranges() {
                 offsets.is_sorted() && offsets.iter().all(|&it| text.is_char_boundary(it)),
                 "{text:?} {options:?}"
             );
-            for kind in [ValueKind::Title, ValueKind::PartNumber, ValueKind::NamedPartNumber] {
+            for kind in [
+                ValueKind::Title,
+                ValueKind::PartNumber,
+                ValueKind::NamedPartNumber,
+                ValueKind::TextAndPartNumber,
+            ] {
                 visit_terms(
                     (&text, &tokens),
                     (kind, &languages),

@@ -202,7 +202,19 @@ impl Builder<'_> {
             &mut key,
         );
         self.query.number_terms |= coverage.terms;
-        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, false);
+        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, &key, false);
+        // `G1` also matches `G 1-1/2`, which ranks after it.
+        if text.get_word(term.last_token).len() <= 2 && is_integer(text.get_word(term.last_token)) {
+            let key = CompactString::new(&key) + "-";
+            self.query.add_term(coverage, (Equivalent, Scope::All), Namespace::Pairs, key, false);
+        }
+        let is_before_number = (text.terms.get(index + 1))
+            .is_some_and(|it| it.kind == TermKind::Number && it.first_token == term.last_token + 1);
+        if is_before_number && let Some(number) = text.tokens.join_mixed_number(term.last_token) {
+            write_code_pair_key(text.get_word(term.first_token), &number, &mut key);
+            let coverage = Coverage::from_span(index, index + 1);
+            self.query.add_term(coverage, (Equivalent, Scope::All), Namespace::Pairs, key, false);
+        }
     }
 
     /// Adds the pair of term `index` and the next one. Like the pairs of the index, it skips the minor
@@ -223,12 +235,17 @@ impl Builder<'_> {
             false => &mut self.query.word_pairs,
         };
         *pairs |= 1 << index;
-        let (coverage, key) = (
+        let (mut coverage, mut kind, key) = (
             Coverage { pairs: 1 << index, ..Coverage::default() },
+            Verbatim,
             create_pair_key(first.term, second.term),
         );
         let is_prefix = right.is_prefix && right.kind != TermKind::Code;
-        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, key, is_prefix);
+        // A key that has all digits of the number also proves a match of that term.
+        if is_prefix && right.is_numeric() && right.gap == Gap::None && key.ends_with(second.text) {
+            (coverage.terms, kind) = (2 << index, AttachedNumberPrefix);
+        }
+        self.query.add_term(coverage, (kind, Scope::All), Namespace::Pairs, key, is_prefix);
         let next_token = self.text.terms[index + 1].first_token;
         if next_token != right.first_token {
             // The pairs of `HDMI-to-VGA` skip no word.

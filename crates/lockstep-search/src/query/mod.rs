@@ -64,6 +64,8 @@ pub enum MatchKind {
     Prefix,
     /// A longer number, which is another size unless the shop is still typing.
     NumberPrefix,
+    /// The same, after the letters that touch the number in the query, as in `C10K12`.
+    AttachedNumberPrefix,
     /// Also a join or a split.
     OneTypo,
     TwoTypos,

@@ -96,6 +96,7 @@ pub fn is_long_code(code: &str) -> bool {
 pub fn may_be_text(text: &str) -> bool {
     let has_digit = |text: &str| text.contains(char::is_numeric);
     !has_digit(text)
-        || text.split(' ').filter(|piece| piece.len() >= 5).count() > 1
+        || text.split(' ').any(|piece| piece.len() >= 5 && !has_digit(piece))
+        || text.split([' ', '/']).filter(|piece| piece.len() >= 5).count() > 1
         || text.split(' ').filter(|piece| piece.len() >= 3 && !has_digit(piece)).count() > 1
 }

@@ -253,3 +253,110 @@ fn a_dictionary_word_matches_in_any_case_and_number_and_while_it_is_typed() {
         }
     }
 }
+
+#[test]
+fn a_mixed_number_after_letters_matches_with_and_without_a_space() {
+    let sizes = [("15", "1/2"), ("15", "3/4"), ("1", "1/2"), ("1", "1/4"), ("2", "1/2")];
+    let spellings = itertools::iproduct!(sizes, ["", " "], ["-", " "]);
+    let (sizes, names): (Vec<_>, Vec<_>) = spellings
+        .map(|(size, space, separator)| {
+            (size, format!("DN{space}{}{separator}{} brass", size.0, size.1))
+        })
+        .unzip();
+    let engine = index_names(json!({}), &names);
+    for (name, size) in names.iter().zip(&sizes) {
+        let (hits, expected) =
+            (search_names(&engine, name), sizes.iter().positions(|it| it == size));
+        assert_eq!(
+            hits.iter().map(|hit| hit.0).sorted().collect_vec(),
+            expected.collect_vec(),
+            "{name}"
+        );
+        let highlighted_end = format!("{}] [brass]", size.1);
+        assert!(hits.iter().all(|hit| hit.1.ends_with(&highlighted_end)), "{name}: {hits:?}");
+    }
+}
+
+#[test]
+fn a_decimal_that_starts_with_a_point_and_a_zero_matches_its_digits() {
+    let names = ["Piston +.030", "Piston .020", "Piston 30", "Piston .30"].map(String::from);
+    let engine = index_names(json!({}), &names);
+    assert_eq!(search_names(&engine, "piston 030"), [(0, "[Piston] +[.030]".to_owned())]);
+    assert_eq!(search_names(&engine, "piston 30"), [(2, "[Piston] [30]".to_owned())]);
+    engine.update_settings("parts", &json!({"synonyms": {"30": [".30"]}}));
+    assert_eq!(engine.search_ids(json!({"q": "piston 30"})), [2, 3]);
+}
+
+#[test]
+fn the_completion_of_a_model_in_the_title_precedes_its_last_number_in_another_attribute() {
+    let documents = json!([
+        {"id": 1, "name": "Drive C10K900 120 GB"},
+        {"id": 2, "name": "Drive C10K1800", "interface": "SAS 12.0"},
+        {"id": 3, "name": "Drive C10K1200", "interface": "SAS 6.0"},
+        {"id": 4, "name": "Drive C10K12"},
+    ]);
+    let engine =
+        TestEngine::with_index(json!({"searchableAttributes": ["name", "interface"]}), documents);
+    for (query, expected) in
+        [("C10K12", &[4, 3, 2, 1][..]), ("C10K 12", &[4, 2, 3, 1]), ("C10K12.0", &[4, 2])]
+    {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}
+
+#[test]
+fn an_attribute_whose_name_continues_after_a_part_number_word_is_also_text() {
+    let values = [
+        "M8 x 30",
+        "2.50 V",
+        "MB 229.5",
+        "Golf 2013-2020",
+        "12V 70Ah",
+        "3/8 x 25 ft",
+        "225/45 R17",
+    ];
+    let queries = ["m8", "2.5", "229.5", "2013 golf", "70ah 12v", "3/8", "2254517"];
+    let assert_hits = |path: &str, values: &[&str], queries: &[&str], is_text: bool| {
+        let documents = (901..).zip(values).map(|(id, value)| {
+            let mut document =
+                path.rsplit('.').fold(json!(value), |value, key| json!({key: value}));
+            (document["id"], document["name"]) = (json!(id), json!("Part"));
+            document
+        });
+        let engine = TestEngine::with_index(json!({}), documents.collect());
+        for (id, query) in (901..).zip(queries) {
+            let ids =
+                engine.search_ids(json!({"q": format!("{query} part"), "matchingStrategy": "all"}));
+            assert_eq!(ids, Vec::from_iter(is_text.then_some(id)), "{query} in {path}");
+        }
+    };
+    for path in ["skus.size", "referenceVoltage", "oem_approval", "oem.fitment", "skuDescription"] {
+        assert_hits(path, &values, &queries, true);
+        assert_hits(path, &["KLT.0412-30"], &["41230"], true);
+    }
+    for path in ["sku", "oem_no", "skus.code", "offers.mpn", "EAN13"] {
+        assert_hits(path, &["KL 0412-30"], &["30 0412 KL"], false);
+        assert_hits(path, &["Series 6"], &["6"], true);
+        for separator in [" ", ",", ";", "/", "|", "\n"] {
+            let list = ["1K0615301", "1K0615302", "1K0615303"].join(separator);
+            assert_hits(path, &[&list], &["1K0615301"], true);
+        }
+    }
+}
+
+#[test]
+fn a_code_ranks_its_own_number_before_a_mixed_number() {
+    let engine = index_names(json!({}), &["Nipple G 1-1/2", "Nipple G 1 brass"].map(String::from));
+    let expected = [(1, "[Nipple] [G 1] brass".to_owned()), (0, "[Nipple] [G 1-1/2]".to_owned())];
+    assert_eq!(search_names(&engine, "G1 nipple"), expected);
+    assert_eq!(search_names(&engine, "nipple G1"), expected);
+}
+
+/// A known issue: see `journal/text-rules.md`.
+#[test]
+#[should_panic(expected = "the spelling of the query is not first")]
+fn a_decimal_without_last_zeros_ranks_its_own_spelling_first() {
+    let engine = index_names(json!({}), &["Board v1.10", "Board v1.1"].map(String::from));
+    let ids = engine.search_ids(json!({"q": "v1.1"}));
+    assert_eq!(ids, [1, 0], "the spelling of the query is not first");
+}

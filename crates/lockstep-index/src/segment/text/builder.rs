@@ -7,8 +7,8 @@ use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
     ANY_KEY_SUFFIX, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer, ValueKind,
-    classify_title_length, count_title_words, create_path_suffix_term, find_fallback_title,
-    get_field_name, get_title_priority, has_part_number_name, visit_terms,
+    classify_title_length, count_title_words, create_path_suffix_term, ends_with_part_number_name,
+    find_fallback_title, get_field_name, get_title_priority, has_part_number_name, visit_terms,
 };
 use crate::{FlatField, FlatValue, IndexView, Settings};
 
@@ -202,7 +202,9 @@ impl<'a> TextBuilder<'a> {
         self.attributes.push(Attribute {
             part_number_kind: match settings.is_part_number(&name) {
                 true => Some(ValueKind::PartNumber),
-                false => has_part_number_name(&name).then_some(ValueKind::NamedPartNumber),
+                false if !has_part_number_name(&name) => None,
+                false if ends_with_part_number_name(&name) => Some(ValueKind::NamedPartNumber),
+                false => Some(ValueKind::TextAndPartNumber),
             },
             title_priority: get_title_priority(settings, self.fallback_title, &name),
             languages: Language::from_locales(settings.get_locales(&name)),
