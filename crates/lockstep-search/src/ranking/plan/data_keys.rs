@@ -10,8 +10,8 @@ use lockstep_index::analysis::{ANY_KEY_SUFFIX, CodePattern, Namespace, create_pa
 use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
 use lockstep_index::{FlatField, Flattener};
 
-use super::expansion::expand_in_searched_fields;
 use super::nested_scalars::NestedScalarFilter;
+use super::searched_fields::expand_in_searched_fields;
 use super::source_builder::find_zone;
 use super::sources::{SourceSet, Zone};
 use crate::query::{Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Scope};
