@@ -28,6 +28,8 @@ groups:
       - alert: LockstepMemberSlow
         expr: avg_over_time(lockstep_member_slow[15m]) > 0.5
         for: 5m
+      - alert: LockstepLeaderDegraded
+        expr: increase(lockstep_leader_handovers_total{cause="degraded"}[15m]) > 0
       - alert: LockstepMembershipBlocked
         expr: lockstep_membership_blocked == 1
         for: 30m

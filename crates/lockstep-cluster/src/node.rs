@@ -233,6 +233,11 @@ impl Node {
         self.transfer_leadership_with_key(target, None)
     }
 
+    /// Returns each cause for which a leader hands over by itself, and how often this process has.
+    pub fn list_handover_counts(&self) -> Vec<(&'static str, u64)> {
+        self.membership.list_handover_counts()
+    }
+
     /// Like [`Self::transfer_leadership`]. The leader refuses it if `authorizing_key` was deleted.
     pub fn transfer_leadership_with_key(
         &self,

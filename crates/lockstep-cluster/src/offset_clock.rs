@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use lockstep_runtime::Clock;
 use lockstep_types::TimestampMicros;
 
@@ -23,5 +24,13 @@ impl Clock for OffsetClock {
 
     fn get_boot_id(&self) -> Option<u128> {
         self.0.get_boot_id()
+    }
+
+    fn get_cpu_time_per_core(&self) -> Duration {
+        self.0.get_cpu_time_per_core()
+    }
+
+    fn measure_wakeup_delay(&self, duration: Duration) -> BoxFuture<'static, Duration> {
+        self.0.measure_wakeup_delay(duration)
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -128,6 +128,8 @@ struct Registry {
     peer_names: RwLock<BTreeMap<String, String>>,
     /// When the connections to each address were last closed, because another node answered.
     reconnected_at: Mutex<BTreeMap<String, Instant>>,
+    /// Shared with the services, which must not keep the registry alive.
+    chunk_bytes: Arc<AtomicU64>,
     /// Each service with its `REQUIRES_CLUSTER_ID`.
     services: RwLock<BTreeMap<&'static str, (Service, bool)>>,
 }
@@ -153,6 +155,11 @@ impl Endpoint {
 
     pub fn set_cluster_id(&self, cluster_id: ClusterId) {
         *self.registry.cluster_id.write() = Some(cluster_id);
+    }
+
+    /// The total size of the messages that this node has sent and received on lanes that carry chunks.
+    pub fn get_chunk_bytes(&self) -> u64 {
+        self.registry.chunk_bytes.load(Ordering::Relaxed)
     }
 
     /// With `is_required`, no request passes between this node and one of an older protocol version.
@@ -187,9 +194,18 @@ impl Endpoint {
         F: Fn(R) -> Fut + Send + Sync + 'static,
         Fut: Future<Output = R::Response> + Send + 'static,
     {
+        let chunk_bytes = R::LANE.carries_chunks().then(|| self.registry.chunk_bytes.clone());
         let service: Service = Arc::new(move |body| {
             let response = handler(decode_tagged(body).map_err(refuse_malformed)?);
-            Ok(response.map(|response| encode_message(&Ok::<_, Refusal>(response))).boxed())
+            let (chunk_bytes, request_bytes) = (chunk_bytes.clone(), body.len());
+            let response = response.map(move |response| {
+                let response = encode_message(&Ok::<_, Refusal>(response));
+                if let Some(total) = chunk_bytes {
+                    total.fetch_add((request_bytes + response.len()) as u64, Ordering::Relaxed);
+                }
+                response
+            });
+            Ok(response.boxed())
         });
         self.registry.services.write().insert(R::SERVICE, (service, R::REQUIRES_CLUSTER_ID));
     }
@@ -213,10 +229,15 @@ impl Endpoint {
     ) -> Result<R::Response, CallError> {
         let mut message = self.encode_header::<R>(address);
         append_tagged(request, &mut message);
+        let request_bytes = message.len();
         let call = self.network.call(address, R::LANE, message.into());
         let response = tokio::time::timeout(timeout, call)
             .await
             .map_err(|_| CallError::Timeout(timeout))??;
+        if R::LANE.carries_chunks() {
+            let size_bytes = (request_bytes + response.len()) as u64;
+            self.registry.chunk_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        }
         let result: Result<R::Response, Refusal> = decode_tagged(&response)
             .map_err(|error| CallError::MalformedResponse(error.to_string()))?;
         if let Err(refusal @ Refusal::WrongNode { .. }) = &result {

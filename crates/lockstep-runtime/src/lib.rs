@@ -21,6 +21,7 @@ pub use disk::{
     is_transient_error,
 };
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
+use futures::future::BoxFuture;
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, Rejection, RequestHandler};
 pub use page_errors::{PageErrorCounter, PageErrorFlag, is_page_error};
@@ -36,6 +37,13 @@ pub trait Clock: Send + Sync + 'static {
 
     /// A value that differs between machines, and after each reboot.
     fn get_boot_id(&self) -> Option<u128>;
+
+    /// The CPU time of the process, divided by the number of cores that it could use at its start.
+    fn get_cpu_time_per_core(&self) -> Duration;
+
+    /// Lets a thread sleep for `duration`, and returns how late it woke. A backlog of async tasks
+    /// does not add to the result.
+    fn measure_wakeup_delay(&self, duration: Duration) -> BoxFuture<'static, Duration>;
 }
 
 /// A source of uniformly distributed random numbers.

@@ -7,6 +7,7 @@ use lockstep_runtime::{Endpoint, Runtime};
 use lockstep_types::NodeId;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
 
 use super::ClusterView;
 use super::leader_clock::{LeaderClock, find_logged_time};
@@ -31,6 +32,7 @@ pub(super) struct Context {
     /// Set to an explanation when a leader's log lacks an entry that this node has applied.
     pub fork: SetOnce<String>,
     pub is_shutting_down: AtomicBool,
+    pub degraded_until: Mutex<Option<Instant>>,
     membership_blocker: Mutex<Option<String>>,
 }
 
@@ -53,6 +55,7 @@ impl Context {
             retired_id: watch::Sender::default(),
             fork: SetOnce::new(),
             is_shutting_down: AtomicBool::new(false),
+            degraded_until: Mutex::default(),
             membership_blocker: Mutex::default(),
         })
     }
@@ -68,6 +71,12 @@ impl Context {
     /// Whether this node may become the leader.
     pub fn may_campaign(&self) -> bool {
         self.stores.get_error().is_none() && !self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    /// Whether this node has recently handed over as a degraded leader, and so leads only if no
+    /// other voter can.
+    pub fn is_degraded(&self) -> bool {
+        self.degraded_until.lock().is_some_and(|time| Instant::now() < time)
     }
 
     /// Stops Raft for good, because the leader of `leader_term` lacks the entry `applied`.

@@ -51,6 +51,9 @@ pub(crate) struct NodeDescription {
     pub member: Member,
     pub view: Arc<ClusterView>,
     pub may_campaign: bool,
+    /// Whether the node has recently handed over as a degraded leader.
+    #[serde(default)]
+    pub(super) is_degraded: bool,
     /// Whether the node has ruled out that its disk was restored from an old image.
     pub is_verified: bool,
     /// The error on which writes to the node's log or task store are being retried.
@@ -163,6 +166,7 @@ impl Discovery {
             member: Member::from_config(&self.context.config),
             view,
             may_campaign: self.context.may_campaign() && self.context.get_raft().is_some(),
+            is_degraded: self.context.is_degraded(),
             is_verified: self.context.stores.log.is_verified(),
             storage_error: self.context.stores.get_error(),
             cluster_id,

@@ -72,7 +72,8 @@ impl<'a> ElectionTimer<'a> {
                 }
                 may_campaign = self.may_campaign().await;
                 let stagger = compute_stagger(&view, leader_id, config.heartbeat_interval);
-                sleep(stagger).await;
+                // A degraded node lets every other voter campaign first.
+                sleep(stagger + config.election_timeout * self.context.is_degraded().into()).await;
                 // Waiting only once keeps a candidate that cannot win from blocking this node.
                 let last_pre_vote = self.votes.get_last_grants().pre_vote;
                 if let Some(granted_at) = last_pre_vote {

@@ -157,6 +157,17 @@ mod tests {
         fn get_boot_id(&self) -> Option<u128> {
             None
         }
+
+        fn get_cpu_time_per_core(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn measure_wakeup_delay(
+            &self,
+            _: Duration,
+        ) -> futures::future::BoxFuture<'static, Duration> {
+            Box::pin(std::future::pending())
+        }
     }
 
     proptest! {

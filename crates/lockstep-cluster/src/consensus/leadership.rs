@@ -1,6 +1,7 @@
 //! Operations of the leader on Raft itself: membership entries and leadership transfer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use lockstep_types::NodeId;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -86,9 +87,23 @@ impl Consensus {
             .collect()
     }
 
+    /// Returns for how long the log's running commit has run, or zero if none runs.
+    pub(crate) fn get_log_commit_age(&self) -> Duration {
+        self.context.stores.log.get_commit_age()
+    }
+
+    /// Makes this node the last choice for leadership until `deadline`.
+    pub(crate) fn mark_degraded(&self, deadline: tokio::time::Instant) {
+        *self.context.degraded_until.lock() = Some(deadline);
+    }
+
+    pub(crate) fn is_degraded(&self) -> bool {
+        self.context.is_degraded()
+    }
+
     /// Hands the leadership of `term` to the first of `target_ids` that is ready to lead, or to the
-    /// most up-to-date voter if the list is empty. Returns whether that node then leads. Writes are
-    /// not interrupted unless a voter is ready.
+    /// most up-to-date voter if the list is empty. Returns whether that node then leads. A degraded
+    /// voter is tried last. Writes are not interrupted unless a voter is ready.
     pub(crate) async fn transfer_leadership(&self, term: u64, target_ids: &[NodeId]) -> bool {
         let view = self.get_view();
         // No member counts as responsive while the leader's own round trip is near its lease.
@@ -102,16 +117,18 @@ impl Consensus {
                 && view.voter_sets.iter().all(|voters| voters.contains(id))
         });
         candidates.sort_by_key(|(_, log_index)| std::cmp::Reverse(*log_index));
-        for (id, _) in candidates {
+        let mut queue = VecDeque::from_iter(candidates.into_iter().map(|(id, _)| (id, false)));
+        while let Some((id, is_deferred)) = queue.pop_front() {
             let applied_index = self.get_applied().index;
-            let is_ready = self.describe_peer(&view.members[&id].address).await.is_ok_and(|peer| {
-                peer.view.node_id == id
-                    && peer.may_campaign
-                    && peer.is_verified
-                    && peer.member.is_voting
-                    && peer.last_log_id.index() >= Some(applied_index)
-            });
-            if is_ready && let Ok(raft) = self.get_leading_raft(term) {
+            let Ok(peer) = self.describe_peer(&view.members[&id].address).await else { continue };
+            let is_ready = peer.view.node_id == id
+                && peer.may_campaign
+                && peer.is_verified
+                && peer.member.is_voting
+                && peer.last_log_id.index() >= Some(applied_index);
+            if peer.is_degraded && !is_deferred {
+                queue.push_back((id, true));
+            } else if is_ready && let Ok(raft) = self.get_leading_raft(term) {
                 drop(raft.trigger().transfer_leader(id).await);
                 let elected =
                     self.wait_for_view(|view| view.term > term && view.leader_id.is_some());

@@ -63,7 +63,13 @@ pub(super) fn register_link_services(node: &Arc<NodeContext>) {
     let handler = node.clone();
     node.endpoint.register_service(move |SelectLinks(member_ids, quality)| {
         let node = handler.clone();
-        async move { select_links(&node, &member_ids, quality).await }
+        async move {
+            // Without good links or a round trip, a degraded node is no successor for any leader.
+            match quality == LinkQuality::Good && node.consensus.is_degraded() {
+                true => BTreeSet::new(),
+                false => select_links(&node, &member_ids, quality).await,
+            }
+        }
     });
     let consensus = node.consensus.clone();
     node.endpoint.register_service(move |ProbeAddress(address)| {
@@ -73,7 +79,10 @@ pub(super) fn register_link_services(node: &Arc<NodeContext>) {
     let handler = node.clone();
     node.endpoint.register_service(move |MeasureRoundTrip| {
         let node = handler.clone();
-        async move { measure_majority_round_trip(&node, Duration::ZERO).await }
+        async move {
+            let round_trip = measure_majority_round_trip(&node, Duration::ZERO).await;
+            round_trip.filter(|_| !node.consensus.is_degraded())
+        }
     });
 }
 
@@ -172,19 +181,23 @@ pub(super) async fn list_better_connected_voters(
 }
 
 /// Returns the voters that reach a majority `min_speedup` times faster than a slow leader, fastest
-/// first.
+/// first. `last_round_trip` is the leader's minimum during the last second.
 pub(super) async fn list_faster_voters(
     node: &NodeContext,
     view: &ClusterView,
+    last_round_trip: Duration,
     min_speedup: u32,
 ) -> Vec<NodeId> {
     let (limit, timeout) = (node.config.raft.slow_leader_round_trip, node.config.raft.call_timeout);
-    let own_round_trip = measure_majority_round_trip(node, limit).await;
-    let Some(own_round_trip) = own_round_trip.filter(|own| *own > limit) else { return Vec::new() };
-    // A node that is short of CPU time is also slow to answer itself, and distance is not the cause.
-    let started_at = Instant::now();
-    drop(node.consensus.describe_peer(node.config.get_own_address()).await);
-    if started_at.elapsed() * min_speedup >= own_round_trip {
+    if last_round_trip <= limit {
+        return Vec::new();
+    }
+    // The cause may have ended since.
+    let Some(own_round_trip) = measure_majority_round_trip(node, limit).await else {
+        return Vec::new();
+    };
+    let own_round_trip = own_round_trip.min(last_round_trip);
+    if own_round_trip <= limit {
         return Vec::new();
     }
     let measurements = view.list_other_voters().map(async |(id, member)| {
@@ -214,7 +227,7 @@ async fn measure_majority_round_trip(
             missing_count -= usize::from(replies.next().await?.is_ok());
         }
         round_trip = round_trip.min(started_at.elapsed());
-        // The consecutive checks repeat a sample that takes this long.
+        // More samples of this length would delay the decision.
         if round_trip <= sufficient_round_trip || round_trip > node.config.maintenance_interval / 2
         {
             break;

@@ -5,6 +5,7 @@
 //! is completed or aborted by the next leader.
 
 mod admission;
+mod degradation;
 mod handover;
 mod links;
 mod operator;
@@ -14,6 +15,8 @@ mod voters;
 use std::sync::Arc;
 
 use admission::Admissions;
+use degradation::DelayMonitor;
+use handover::Watchdog;
 use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
 pub(crate) use version::{check_peer_releases, raise_initial_version};
@@ -25,6 +28,7 @@ use crate::node_context::NodeContext;
 pub(crate) struct Membership {
     node: Arc<NodeContext>,
     voters: Arc<VoterChanges>,
+    watchdog: Arc<Watchdog>,
 }
 
 impl Membership {
@@ -43,8 +47,16 @@ impl Membership {
         tasks.spawn_with(node, async |node| {
             version::run_protocol_changes(&node.consensus, &node.endpoint).await
         });
-        tasks.spawn_with(node, async |node| handover::run_leader_watchdog(&node).await);
-        Self { node: node.clone(), voters }
+        let delays = DelayMonitor::register(node);
+        let watchdog = Watchdog::new(node, delays.clone());
+        tasks.spawn_with(&delays, async |delays| delays.run_measurements().await);
+        tasks.spawn_with(&watchdog, async |watchdog| watchdog.run_checks().await);
+        tasks.spawn_with(&watchdog, async |watchdog| watchdog.run_delay_checks().await);
+        Self { node: node.clone(), voters, watchdog }
+    }
+
+    pub fn list_handover_counts(&self) -> Vec<(&'static str, u64)> {
+        self.watchdog.list_handover_counts()
     }
 
     pub fn remove_member(

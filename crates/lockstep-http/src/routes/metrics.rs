@@ -23,6 +23,7 @@ pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     register_http_metrics(&mut registry, api);
     register_node_metrics(&mut registry, &status);
     register_member_metrics(&mut registry, api, &status);
+    register_handover_metrics(&mut registry, api);
     register_task_metrics(&mut registry, api, &status);
     register_index_metrics(&mut registry, api);
     register_search_metrics(&mut registry, api);
@@ -127,6 +128,14 @@ fn register_member_metrics(registry: &mut Registry, api: &Api, status: &NodeStat
         }
         registry.register(name, help, gauges);
     }
+}
+
+fn register_handover_metrics(registry: &mut Registry, api: &Api) {
+    let counters = Family::<[(&'static str, &'static str); 1], Counter>::default();
+    for (cause, count) in api.node.list_handover_counts() {
+        counters.get_or_create(&[("cause", cause)]).inc_by(count);
+    }
+    registry.register("leader_handovers", "Handovers that this node started by itself", counters);
 }
 
 fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus) {

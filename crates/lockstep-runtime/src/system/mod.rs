@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 pub use disk::SystemDisk;
+use futures::future::{BoxFuture, FutureExt};
 use lockstep_types::TimestampMicros;
 use rustix::time::ClockId;
 use thread_pool::ThreadPool;
@@ -37,7 +38,9 @@ pub fn create_runtime(
     let secrets = secrets.unwrap_or_default();
     let server = server::Server::start(listener, secrets.clone())?;
     Ok(Runtime {
-        clock: Arc::new(SystemClock),
+        clock: Arc::new(SystemClock {
+            core_count: std::thread::available_parallelism()?.get() as u32,
+        }),
         random: Arc::new(SystemRandom),
         disk: Arc::new(SystemDisk),
         network: Arc::new(client::TcpNetwork::new(server, secrets)),
@@ -48,7 +51,9 @@ pub fn create_runtime(
     })
 }
 
-struct SystemClock;
+struct SystemClock {
+    core_count: u32,
+}
 
 impl Clock for SystemClock {
     fn get_wall_time_micros(&self) -> TimestampMicros {
@@ -66,6 +71,20 @@ impl Clock for SystemClock {
     fn get_boot_id(&self) -> Option<u128> {
         let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
+    }
+
+    fn get_cpu_time_per_core(&self) -> Duration {
+        let time = rustix::time::clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32) / self.core_count
+    }
+
+    fn measure_wakeup_delay(&self, duration: Duration) -> BoxFuture<'static, Duration> {
+        let measurement = tokio::task::spawn_blocking(move || {
+            let started_at = std::time::Instant::now();
+            std::thread::sleep(duration);
+            started_at.elapsed().saturating_sub(duration)
+        });
+        measurement.map(Result::unwrap_or_default).boxed()
     }
 }
 

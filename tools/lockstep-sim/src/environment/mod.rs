@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use disk::{DiskImage, SimulatedDisk};
+use futures::future::{BoxFuture, FutureExt};
 use lockstep_runtime::{BlockingExecutor, Clock, Priority, Random};
 use lockstep_types::TimestampMicros;
 pub use network::{HostNetwork, LinkConditions, Router, parse_host_index};
@@ -61,6 +62,7 @@ pub struct SimulatedClock(Mutex<ClockState>);
 struct ClockState {
     boot_time: Duration,
     reboot_count: u128,
+    cpu_time: Duration,
     /// The relative error of the clock's rate.
     drift: f64,
     wall_offset_micros: i64,
@@ -70,6 +72,11 @@ impl SimulatedClock {
     pub fn advance_time(&self, elapsed: Duration) {
         let state = &mut *self.0.lock();
         state.boot_time += elapsed.mul_f64(1.0 + state.drift);
+    }
+
+    #[cfg(test)]
+    pub fn add_cpu_time(&self, duration: Duration) {
+        self.0.lock().cpu_time += duration;
     }
 
     pub fn set_error(&self, drift: f64, wall_offset_micros: i64) {
@@ -101,6 +108,16 @@ impl Clock for SimulatedClock {
 
     fn get_boot_id(&self) -> Option<u128> {
         Some(self.0.lock().reboot_count)
+    }
+
+    fn get_cpu_time_per_core(&self) -> Duration {
+        self.0.lock().cpu_time
+    }
+
+    /// Only a pause of the host delays a timer.
+    fn measure_wakeup_delay(&self, duration: Duration) -> BoxFuture<'static, Duration> {
+        let deadline = tokio::time::Instant::now() + duration;
+        tokio::time::sleep_until(deadline).map(move |()| deadline.elapsed()).boxed()
     }
 }
 

@@ -5,6 +5,7 @@ mod arrival_order;
 mod bad_sectors;
 mod client_operations;
 mod clocks;
+mod degraded_leader;
 mod disk_space;
 mod disk_trust;
 mod elections;

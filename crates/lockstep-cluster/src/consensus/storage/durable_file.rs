@@ -56,11 +56,15 @@ impl DurableFile {
         }
     }
 
+    /// Returns for how long the running commit has run, or zero if none runs.
+    pub fn get_commit_age(&self) -> Duration {
+        self.commit_started_at.lock().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     /// Returns the error on which a write is being retried, or reports a write that blocks.
     pub fn get_error(&self) -> Option<String> {
         self.error.lock().clone().or_else(|| {
-            let is_blocked =
-                self.commit_started_at.lock().as_ref()?.elapsed() > BLOCKED_COMMIT_TIMEOUT;
+            let is_blocked = self.get_commit_age() > BLOCKED_COMMIT_TIMEOUT;
             let path = self.path.display();
             is_blocked
                 .then(|| format!("a write to {path} has blocked for {BLOCKED_COMMIT_TIMEOUT:?}"))

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
@@ -65,6 +66,10 @@ impl LogStore {
 
     pub fn get_synced_log_id(&self) -> Option<LogId> {
         *self.synced_log_id.lock()
+    }
+
+    pub fn get_commit_age(&self) -> Duration {
+        self.file.get_commit_age()
     }
 
     /// Completes when the next commit is durable.
