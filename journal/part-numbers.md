@@ -55,7 +55,7 @@ shorter, and was not built because its cache misses would not overlap.
 
 | Case | Addition |
 | --- | --- |
-| `oem: "1K0615301 1K0615302"` and sentences lost their numbers as words | Such a value is also text, unless the setting lists its attribute |
+| `oem: "1K0615301 1K0615302"` and sentences lost their numbers as words | Such a value is also text, unless the setting lists its attribute. [text-rules.md](text-rules.md#regressions-found-by-a-second-comparison) extends this |
 | `numberOfDoors` and `oemPrice` became part numbers | A later word of the name can cancel the earlier one |
 | `1/2` was the complete number of the part `12` | A fraction or a lone decimal is first a size |
 | `Bosch 0986494524` returned only a part that cites it | With a separate long word, all words decide |

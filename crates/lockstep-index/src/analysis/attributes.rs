@@ -118,6 +118,13 @@ pub(crate) fn has_part_number_name(path: &str) -> bool {
     words[index + 1..].iter().all(|word| other_names.iter().all(|it| !it.contains(&&**word)))
 }
 
+/// Whether `path` ends with a word such as `sku`, or with one and a word such as the `no` of `oem_no`.
+pub(crate) fn ends_with_part_number_name(path: &str) -> bool {
+    let mut words = split_path_words(path);
+    words.pop_if(|last| matches!(last.as_str(), "no" | "nr" | "id" | "code" | "codes"));
+    words.last().is_some_and(|last| CODE_NAMES.contains(&last.as_str()))
+}
+
 /// Whether the last key of `path` has a part number name, and is no data as `SKU10042` is.
 pub(crate) fn has_part_number_key(path: &str) -> bool {
     let key = path.rsplit_once('.').map_or(path, |(_, key)| key);

@@ -27,8 +27,8 @@ pub use attributes::{
     is_title_attribute,
 };
 pub(crate) use attributes::{
-    find_fallback_title, get_field_name, get_title_priority, has_part_number_key,
-    has_part_number_name,
+    ends_with_part_number_name, find_fallback_title, get_field_name, get_title_priority,
+    has_part_number_key, has_part_number_name,
 };
 pub use codes::{
     CODE_END, CodePattern, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, WholeCodeTerm,
@@ -44,8 +44,6 @@ pub use terms::{
     Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants,
     write_code_pair_key, write_pair_key, write_title_key,
 };
-pub(crate) use terms::{
-    PAIR_SEPARATOR, count_title_words, ends_with_part_number_name, visit_terms,
-};
+pub(crate) use terms::{PAIR_SEPARATOR, count_title_words, visit_terms};
 pub use tokenizer::{Tokenizer, TokenizerOptions};
 pub use tokens::{Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList};

@@ -57,15 +57,6 @@ pub enum ValueKind {
     Scalar,
 }
 
-/// Whether the last word of `path` is one such as `sku`, or the `no` of `oem_no`, if it has such a word.
-pub(crate) fn ends_with_part_number_name(path: &str) -> bool {
-    let name = path.trim_end_matches(|it: char| !it.is_alphabetic());
-    let lowercase_start = name.trim_end_matches(char::is_lowercase);
-    let word = &name[lowercase_start.trim_end_matches(char::is_uppercase).len()..];
-    super::has_part_number_name(word)
-        || ["no", "nr", "id", "code", "codes"].iter().any(|it| word.eq_ignore_ascii_case(it))
-}
-
 /// Whether token `index` is an article, preposition or conjunction that stands alone. Such a word
 /// is indexed, but pairs and title lengths skip it, and by default a hit need not have it.
 #[inline]
