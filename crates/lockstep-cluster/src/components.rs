@@ -25,6 +25,7 @@ use crate::snapshot::{SnapshotClient, SnapshotServer};
 
 pub struct ReplicaComponents {
     pub(crate) context: Arc<ReplicaContext>,
+    pub(crate) state: Arc<ReplicaState>,
     pub scrubber: Arc<Scrubber>,
     pub(crate) snapshot_server: Arc<SnapshotServer>,
     pub(crate) payload_keeper: Arc<PayloadKeeper>,
@@ -101,7 +102,7 @@ impl ReplicaComponents {
         let exchange = ResultExchange::new(context.clone(), state.clone(), confirmations.clone());
         let inspector = Arc::new(Inspector {
             context: context.clone(),
-            state,
+            state: state.clone(),
             applier: applier.clone(),
             checkpointer: checkpointer.clone(),
             leases: leases.clone(),
@@ -136,6 +137,7 @@ impl ReplicaComponents {
         tasks.spawn_task(scrubber.clone().run_requested_passes());
         Self {
             context,
+            state,
             scrubber,
             snapshot_server,
             payload_keeper,

@@ -32,11 +32,18 @@ struct Window {
     finished_count: usize,
     /// Those that waited behind others.
     delayed_count: usize,
+    has_excess: bool,
 }
 
 impl Window {
     fn new(started_at: Instant) -> Self {
-        Self { started_at, admitted_count: 0, finished_count: 0, delayed_count: 0 }
+        Self {
+            started_at,
+            admitted_count: 0,
+            finished_count: 0,
+            delayed_count: 0,
+            has_excess: false,
+        }
     }
 }
 
@@ -71,13 +78,20 @@ impl WriteLimit {
     }
 
     /// Whether the node is at its limit, and `index_uid` has an equal share of it or more.
-    pub fn is_exceeded(&self, index_uid: &str) -> bool {
+    pub fn check_excess(&mut self, index_uid: &str) -> bool {
         let Some(limit) = self.limit.filter(|limit| self.pending_count >= *limit) else {
             return false;
         };
         let own_count = self.pending_counts_by_index.get(index_uid).copied().unwrap_or(0);
         let index_count = self.pending_counts_by_index.len() + usize::from(own_count == 0);
-        own_count >= limit / index_count
+        let is_excess = own_count >= limit / index_count;
+        self.window.has_excess |= is_excess;
+        is_excess
+    }
+
+    /// Whether no other write to the index of `ticket` is pending.
+    pub fn is_alone(&self, ticket: &Ticket) -> bool {
+        self.pending_counts_by_index[&ticket.index_uid] == 1
     }
 
     pub fn add_write(&mut self, index_uid: &str, now: Instant) -> Ticket {
@@ -132,7 +146,7 @@ impl WriteLimit {
         let window_count = drain_time.div_duration_f64(now - window.started_at);
         let drained_count = MIN_LIMIT.max((window.finished_count as f64 * window_count) as usize);
         self.limit = match self.limit {
-            _ if window.delayed_count <= window.finished_count / 2 => None,
+            _ if window.delayed_count <= window.finished_count / 2 && !window.has_excess => None,
             // One window can include a stall.
             Some(limit) => Some(drained_count.max(limit / 2)),
             None if window.admitted_count < window.finished_count => None,
@@ -163,7 +177,7 @@ mod tests {
                 limit.record_finish(&ticket, true, time);
                 limit.remove_write(&ticket);
             }
-            (!limit.is_exceeded("parts")).then(|| {
+            (!limit.check_excess("parts")).then(|| {
                 idle_at = idle_at.max(now) + Duration::from_secs_f64(1.0 / capacity);
                 pending.push_back((idle_at + delay, limit.add_write("parts", now)));
                 idle_at + delay - now
@@ -198,9 +212,9 @@ mod tests {
         (0..100).for_each(|_| drop(limit.add_write("flood", now)));
         limit.limit = Some(100);
         for _ in 0..50 {
-            assert!(limit.is_exceeded("flood") && !limit.is_exceeded("parts"));
+            assert!(limit.check_excess("flood") && !limit.check_excess("parts"));
             limit.add_write("parts", now);
         }
-        assert!(limit.is_exceeded("parts") && !limit.is_exceeded("tires"));
+        assert!(limit.check_excess("parts") && !limit.check_excess("tires"));
     }
 }

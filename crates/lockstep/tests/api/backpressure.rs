@@ -1,6 +1,9 @@
-//! Writes get 429 while the task backlog is full or a replica cannot keep up.
+//! Writes get 429 under overload, while the task backlog is full or while a replica cannot keep up.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use lockstep_verify::{Client, Method, Response, wait_until};
 use serde_json::json;
 
@@ -80,4 +83,40 @@ async fn replica_that_cannot_keep_up_throttles_only_bulk_writes() -> Result<()> 
     wait_until("a bulk write is accepted", async || send_bulk_write(&client).await?.into_success())
         .await?;
     cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn flood_of_one_index_gets_429_and_refuses_no_write_to_another() -> Result<()> {
+    const ROW_COUNT: u64 = 200;
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let [sent_count, refused_count] = [(); 2].map(|()| AtomicU64::new(0));
+    let is_flooding = || refused_count.load(Relaxed) < 200 && sent_count.load(Relaxed) < 20_000;
+    let send_lists = async || {
+        while is_flooding() {
+            let first_id = sent_count.fetch_add(1, Relaxed) * ROW_COUNT;
+            let rows = (first_id..first_id + ROW_COUNT).map(|id| json!({"id": id, "name": id}));
+            let response = client.send_json(Method::POST, DOCUMENTS_PATH, &rows.collect()).await?;
+            if response.status != 202 {
+                assert_backpressure(&response, "faster than the cluster registers them");
+                assert_eq!(response.parse_header::<String>("Connection"), None);
+                refused_count.fetch_add(1, Relaxed);
+            }
+        }
+        anyhow::Ok(())
+    };
+    let send_changes = async {
+        while is_flooding() {
+            client.run_task(Method::PUT, "/indexes/tires/documents", &json!([{"id": 1}])).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(try_join_all((0..600).map(|_| send_lists())), send_changes)?;
+    let [sent_count, refused_count] = [sent_count, refused_count].map(AtomicU64::into_inner);
+    ensure!(refused_count > 0, "none of {sent_count} writes was refused");
+    client.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": "last"}])).await?;
+    let stats = client.get_json("/indexes/parts/stats").await?;
+    assert_eq!(stats["numberOfDocuments"], (sent_count - refused_count) * ROW_COUNT + 1);
+    let metrics = client.get_json("/metrics").await?.to_string();
+    assert!(metrics.contains(&format!("lockstep_refused_writes_total {refused_count}\\n")));
+    Ok(())
 }

@@ -2,6 +2,7 @@
 //! other nodes then overestimate the leader's time. That is a limit (docs/promises.md): the length of
 //! the freeze is added to the interval in which writes are simultaneous.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lockstep_types::ErrorCode;
@@ -81,5 +82,23 @@ fn freeze_of_the_leader_refuses_only_the_first_write_of_each_node() {
         for (uid, index) in (1..).zip(followers.repeat(3)) {
             assert_eq!(simulation.run_request(index, create_request(), SMALL_BYTES), Ok(uid));
         }
+    });
+}
+
+#[test]
+fn freeze_of_the_leader_lets_no_abandoned_write_revert_a_later_one() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(2000);
+        simulation.freeze_host(leader, 120);
+        let delay = Duration::from_millis(220);
+        simulation.router.lock().link_delays.insert((followers[0], leader), delay);
+        let request = create_request();
+        let is_disconnected = request.client.is_disconnected.clone();
+        let earlier = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
+        simulation.run_for_millis(10);
+        is_disconnected.store(true, Ordering::Relaxed);
+        let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
+        let results = [earlier, later].map(|write| simulation.wait_for_uid(&write));
+        assert_eq!(results, [Err(ErrorCode::NoQuorum), Ok(1)]);
     });
 }

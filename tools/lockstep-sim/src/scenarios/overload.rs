@@ -10,7 +10,7 @@ use lockstep_types::ErrorCode;
 use parking_lot::Mutex;
 
 use super::client_operations::{SMALL_BYTES, create_request, submit_admitted_write};
-use super::{LEASE_DURATION, run_cluster};
+use super::{LEASE_DURATION, WRITE_DURATION, run_cluster};
 use crate::host::STEP_DURATION;
 use crate::simulation::Simulation;
 use crate::workload::{VALID_INDEX, create_document_write};
@@ -247,5 +247,32 @@ fn overloaded_node_without_a_leader_denies_no_write_with_a_key() {
         let errors = [create_request(), request]
             .map(|request| simulation.run_request(followers[0], request, SMALL_BYTES).err());
         assert_eq!(errors, [ErrorCode::TooManyRequests, ErrorCode::WriteOutcomeUnknown].map(Some));
+    });
+}
+
+#[test]
+fn clients_of_a_busy_index_wait_for_the_appliers_unless_these_have_stalled() {
+    const CLIENT_COUNT: u64 = 30;
+    run_cluster(3, |simulation, leader, followers| {
+        let load = Load::new(simulation, &followers[..1]);
+        let run_clients = |simulation: &mut Simulation, duration| {
+            simulation.run_steps(duration, |simulation| {
+                let open_count =
+                    load.exchanges.lock().iter().filter(|it| it.response.is_none()).count();
+                (open_count as u64..CLIENT_COUNT)
+                    .for_each(|_| load.send_write(simulation, VALID_INDEX.into()));
+            });
+            simulation.checker.lock().get_task_count()
+        };
+        simulation.router.lock().store_duration = Duration::ZERO;
+        (0..3).for_each(|index| simulation.get_process(index).engine.set_batches_stalled(true));
+        let task_count = run_clients(simulation, 2 * SECOND);
+        assert!((128..=130 + CLIENT_COUNT).contains(&task_count), "{task_count} tasks");
+        let (started_at, request) =
+            (simulation.now, TaskRequest::new(create_document_write(OTHER_INDEX)));
+        assert!(simulation.run_request(leader, request, SMALL_BYTES).is_ok());
+        assert!(simulation.now - started_at < WRITE_DURATION);
+        assert!(run_clients(simulation, 3 * SECOND) > task_count + 5 * CLIENT_COUNT);
+        load.assert_no_overload_refusal(simulation);
     });
 }
