@@ -1,0 +1,68 @@
+# Overload of writes
+
+## Problem
+
+Five nodes of two cores got ten-row writes at three times their capacity for 10 s. Release 0.3.0 acknowledged 0 of
+41,197, changed its leader four times, and had not recovered 8 s later. Nothing bounded the pending writes, and the
+leader visited all of them in each pass. Beside 200 clients that sent price lists, a change in another index took 11-21 s.
+
+All figures are wall times on a shared machine at a load average of 40 to 100. In one profile, other work took about
+half of the leader's cores. Each row is one run unless it says otherwise, so small differences mean nothing.
+
+## Rule
+
+While writes queue, a node admits as many as it answers in the drain time, 300 ms plus twice its lowest latency. An
+index below an equal share is admitted beyond that. Each request costs one lock and a few hash lookups.
+
+## Options
+
+"Goodput" is the share of the same build's closed-loop rate that the second half of the burst acknowledged. That loop
+has 900 clients and gets 429 too, so the absolute rates matter as well. Release 0.3.0 reached 1,373 a second in it.
+
+| Option | Closed loop | Goodput | Median latency | Elections |
+| --- | --- | --- | --- | --- |
+| Limit of 400 ms, on the leader of 0.3.0 | 1,657/s | 0% | | 3 |
+| The same with 200 ms | 1,250/s | 132% | 367 ms | 0 |
+| 300 ms, on [the new leader](leader-time.md), two runs | 1,321; 1,467/s | 117; 71% | 468; 881 ms | 0 |
+| The same with 150 ms | 1,978/s | 84% | 438 ms | 0 |
+| 300 ms, and only a growing queue sets a limit | 1,520/s | 75% | 858 ms | 0 |
+| And a limit stays while it refuses, and responses wait for the applier (chosen) | 2,140/s | 83% | 432 ms | 0 |
+
+The last row has two changes, whose separate gains in the burst were not measured.
+
+| Slowest change beside another index's price lists | Delay | Lists applied |
+| --- | --- | --- |
+| The limit alone, two runs | 3.4; 5.8 s | 258; 417/s |
+| Responses wait for the applier (chosen) | 0.92 s, median 0.58 s | 542/s |
+
+The target of 500 ms is missed. The backlog is 128 tasks plus the admitted writes, at least 32 for each node, at about
+2 ms each. Less needs a bound in time instead of tasks, or a leader that registers the indexes in turn.
+
+| Not built | Reason |
+| --- | --- |
+| A constant limit | It is too high for heavy writes, or refuses 1,000 simultaneous ones that an idle cluster drains in half a second |
+| A limit on the age of the oldest write | An election or a feed would cause 429 |
+| A queue on the receiving node | A write that waits there has no position, and is refused if another node passes it |
+| A limit for each index alone | A flood of 3,000 indexes would have none |
+| 500 for every excess write with an `Idempotency-Key` | Most are no retries. One call to the leader every 20 ms finds those that are |
+
+## Wrong guesses
+
+- **Admission alone suffices.** The old leader stopped finishing writes before any had set a limit.
+- **A slow window means overload.** In the simulator, the 300 writes behind a feed set a limit while they drained.
+- **A fast window ends the overload.** The limit was lifted and overshot again and again, which doubled the latency.
+- **More admitted than finished means growth.** A window counts the writes at both of its ends, so a server of 20
+  writes a second under 120% load never got a limit. The queue model in the unit test found that.
+- **Acknowledgements show the capacity.** Price lists were acknowledged at 2,300 a second and applied at 450.
+
+## What remains
+
+No CPU cost of the leader grew with the queue: its scheduling pass took 1% of the samples. Registration still paused for
+200-400 ms at a time, probably because a write in doubt read its ids only after the applier had caught up. The first
+second of a burst acknowledged half of the capacity, and 0.1-0.3% of the writes got 503 for their order. Overload also
+refuses the steady writes to the flooded index, in the same proportion.
+
+## Cost
+
+About 450 lines without tests, and two messages: `write.keys`, and `payload.space` for a node with a full disk. A small body
+is copied once more. A refusal is sent after 100 ms, which bounds the load of clients that retry at once.
