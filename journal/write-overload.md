@@ -30,10 +30,14 @@ has 900 clients and gets 429 too, so the absolute rates matter as well. Release 
 
 The last row has two changes, whose separate gains in the burst were not measured.
 
+**The target of 80% is missed on a quieter machine.** At a load average of 30, three runs had a closed loop of 3,979, 3,959
+and 3,241 a second, and a goodput of 65, 69 and 76%. None had an election, and all recovered within a second. Three runs
+that shared their cores with a build and the simulator had 55, 76 and 46%.
+
 | Slowest change beside another index's price lists | Delay | Lists applied |
 | --- | --- | --- |
 | The limit alone, two runs | 3.4; 5.8 s | 258; 417/s |
-| Responses wait for the applier (chosen) | 0.92 s, median 0.58 s | 542/s |
+| Responses wait for the applier (chosen), three runs | 0.92; 0.66; 0.69 s, medians 0.52-0.58 s | 542; 620; 569/s |
 
 The target of 500 ms is missed. The backlog is 128 tasks plus the admitted writes, at least 32 for each node, at about
 2 ms each. Less needs a bound in time instead of tasks, or a leader that registers the indexes in turn.
