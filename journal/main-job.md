@@ -182,3 +182,25 @@ its slowest kind. Lockstep had `partNumberAttributes`, for which OpenSearch has 
 medians of 2.5. The peak of 2,254-2,580 is a third below what the replay client measured on another machine,
 with the data in a tmpfs with huge pages. The machine, the file system and the client all differ, and the gap
 was not attributed. The rate that passes is 75-90% of the peak, so the cost of a search is what limits it.
+
+## After the correctness redesigns of 0.4.0
+
+7761dc8 and 4ecf0878 ran alternately on an otherwise idle 32-core virtual machine, both under the driver of
+7761dc8. Each kept its data directory. 4ecf0878 has the new write order, admission, part number and text rules, but
+not the handover of a degraded leader or the last fixes to searches.
+
+```sh
+lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 24000000 --indexes 40 \
+    --profile part-numbers --seed 71209 --data-dir data --steps 4 --audits 2
+```
+
+| Three runs | 7761dc8 | 4ecf0878 |
+| --- | --- | --- |
+| Searches/s per core at p99 20 ms | No step passed, 1,532, 1,901 | 1,762, 2,075, 1,900 |
+| Peak without updates | 3,501, 2,691, 3,339 | 3,088, 3,319, 2,774 |
+| 300 MB visible, s | 8.1, 8.3 | 6.2, 7.1, 6.8 |
+| Loading, s | 94 | 97 |
+| Time that the virtual CPUs waited for the host, s | 248, 69, 5 | 4, 0, 3 |
+
+No answer was wrong. The first two runs of 7761dc8 lost CPU time to the host, so the higher median is no gain:
+the undisturbed run equals it. The comparison shows no large loss, and cannot resolve one of 10%.
