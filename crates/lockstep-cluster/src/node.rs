@@ -250,11 +250,15 @@ impl Node {
     /// Waits a short time for the index to load, for a lease holder to forward to and for a leader,
     /// so that the first requests after a restart do not fail.
     pub async fn wait_for_startup(&self) {
+        /// Without a leader the node still answers reads, however long an election may take.
+        const MAX_LEADER_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
+        let leader_deadline = Instant::now() + MAX_LEADER_WAIT;
         let deadline = Instant::now() + self.context.config.raft.election_timeout * 2;
         while Instant::now() < deadline
             && (self.context.replica.inspector.get_status().phase == ApplierPhase::Loading
                 || self.context.replica.reads.check_health().is_err()
-                || self.context.consensus.get_view().leader_id.is_none())
+                || (Instant::now() < leader_deadline
+                    && self.context.consensus.get_view().leader_id.is_none()))
         {
             tokio::time::sleep(self.context.config.raft.heartbeat_interval / 2).await;
         }
