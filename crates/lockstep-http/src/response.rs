@@ -116,6 +116,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         ErrorCode::MinTaskNotApplied
         | ErrorCode::NoQuorum
         | ErrorCode::ReplicaUnavailable
+        | ErrorCode::ShardUnavailable
         | ErrorCode::TooManySearchRequests => (StatusCode::SERVICE_UNAVAILABLE, "system"),
         _ => (StatusCode::BAD_REQUEST, INVALID_REQUEST),
     }

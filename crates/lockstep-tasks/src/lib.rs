@@ -13,6 +13,7 @@ mod idempotency;
 pub mod migration;
 mod replay;
 mod retention;
+mod shards;
 mod slab;
 mod state;
 mod table;

@@ -1,11 +1,15 @@
 //! The interface through which the cluster drives the index state.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchUid, Digest, IndexOperation, TaskOutcome, TaskUid, TimestampMicros};
+use crate::{
+    BatchDecision, BatchUid, Digest, IndexOperation, ShardContext, ShardId, ShardReport,
+    TaskOutcome, TaskUid, TimestampMicros, Verdict,
+};
 
 /// Immutable bytes: a memory map or a heap buffer.
 pub type SharedBytes = Arc<dyn AsRef<[u8]> + Send + Sync>;
@@ -126,6 +130,35 @@ pub trait IndexEngine: Send + Sync + 'static {
     /// Like `apply_batch`, but searches keep their version until `publish_batches`. Every other
     /// method works on the staged version.
     fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError>;
+
+    /// Computes this shard's part of the next batch, and caches the work. Changes no state.
+    fn compute_shard_batch(
+        &self,
+        _batch: &BatchInput,
+        _context: &ShardContext,
+    ) -> Result<ShardReport, EngineError> {
+        Err(EngineError::Unsupported("this engine has no shards".to_owned()))
+    }
+
+    /// Combines the reports of all shards that a batch involves. It is a pure function, so that
+    /// the leader can decide whatever the state of its own replica.
+    fn combine_reports(
+        &self,
+        _reports: &BTreeMap<ShardId, ShardReport>,
+    ) -> Result<Verdict, EngineError> {
+        Err(EngineError::Unsupported("this engine has no shards".to_owned()))
+    }
+
+    /// Like `stage_batch`, on a node of any shard. A task has no payload of documents or ids
+    /// unless it involves this shard. The digest of the result covers this shard's own state.
+    fn stage_decided_batch(
+        &self,
+        _batch: &BatchInput,
+        _context: &ShardContext,
+        _decision: &BatchDecision,
+    ) -> Result<BatchResult, EngineError> {
+        Err(EngineError::Unsupported("this engine has no shards".to_owned()))
+    }
 
     /// Publishes the staged batches up to `last_uid`. Does not block.
     fn publish_batches(&self, last_uid: BatchUid);

@@ -189,6 +189,7 @@ pub enum ErrorCode {
     ReplicaUnavailable,
     RequestTimeout,
     RouteNotFound,
+    ShardUnavailable,
     TaskFailedByOperator,
     TaskFileNotFound,
     TaskNotFound,

@@ -23,6 +23,7 @@ use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
+use crate::shards::Shards;
 use crate::table::{StoredTable, Table};
 use crate::write_queue::WriteQueue;
 use crate::{
@@ -85,6 +86,7 @@ pub(crate) struct Header {
     pub retention: Retention,
     pub lease_duration_millis: Option<u64>,
     pub cluster_version: u32,
+    pub shards: Shards,
     pub backups: Backups,
     pub api_key_revision: u64,
     pub has_created_default_keys: bool,

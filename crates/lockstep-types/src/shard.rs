@@ -1,0 +1,138 @@
+//! What the cluster and the index engine exchange when indexes are spread over shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchResult, Digest, TaskUid};
+
+/// Names a group of nodes that are full replicas of each other. A cluster begins with shard 0.
+pub type ShardId = u32;
+
+/// The shards of one index. Each owns a range of the hashes of the document ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The first hash of each range, ascending from 0, and its shard.
+    ranges: Vec<(u32, ShardId)>,
+}
+
+impl Placement {
+    pub fn from_shard(shard: ShardId) -> Self {
+        Self { ranges: vec![(0, shard)] }
+    }
+
+    /// Gives each of `shards` an equal range. Returns `None` if it is empty.
+    pub fn from_shards(shards: &BTreeSet<ShardId>) -> Option<Self> {
+        let compute_first_hash = |index: u64| ((index << u32::BITS) / shards.len() as u64) as u32;
+        let ranges = (0..).zip(shards).map(|(index, shard)| (compute_first_hash(index), *shard));
+        (!shards.is_empty()).then(|| Self { ranges: ranges.collect() })
+    }
+
+    /// Returns each shard once.
+    pub fn list_shards(&self) -> impl ExactSizeIterator<Item = ShardId> + '_ {
+        self.ranges.iter().map(|(_, shard)| *shard)
+    }
+
+    pub fn contains(&self, shard: ShardId) -> bool {
+        self.list_shards().any(|owner| owner == shard)
+    }
+
+    /// Returns the shard that has the whole index, or `None` if the index is partitioned.
+    pub fn get_only_shard(&self) -> Option<ShardId> {
+        (self.ranges.len() == 1).then(|| self.ranges[0].1)
+    }
+
+    /// Returns the owner of a document. Stored data depends on this hash function.
+    pub fn find_shard(&self, document_id: &[u8]) -> ShardId {
+        let hash = (twox_hash::XxHash3_64::oneshot(document_id) >> u32::BITS) as u32;
+        self.ranges[self.ranges.partition_point(|(first_hash, _)| *first_hash <= hash) - 1].1
+    }
+
+    /// Gives the range of `source` to `target`, which must have none.
+    pub fn move_range(&mut self, source: ShardId, target: ShardId) {
+        for (_, shard) in self.ranges.iter_mut().filter(|(_, shard)| *shard == source) {
+            *shard = target;
+        }
+    }
+}
+
+/// Some members of `source` become the new shard `target`, and each half drops what it no longer owns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSplit {
+    pub source: ShardId,
+    pub target: ShardId,
+    /// `target` takes all that `source` has of these indexes.
+    pub moved_indexes: BTreeSet<String>,
+}
+
+/// What a task found in the whole of its index, such as the first failing row. Engine-defined.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskFacts(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+/// The inputs of a batch that only a sharded cluster has. All but `shard` are equal on every node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardContext {
+    /// The shard of this replica after the batch.
+    pub shard: ShardId,
+    /// Every index that a task of the batch names. A missing index gets this placement if the batch
+    /// creates it.
+    pub placements: BTreeMap<String, Placement>,
+    /// The batch's only task, which has no `IndexOperation`.
+    pub split: Option<ShardSplit>,
+    /// The logged facts of the tasks about which a shard had assumed otherwise.
+    pub revised_tasks: BTreeMap<TaskUid, TaskFacts>,
+}
+
+/// One shard's result of an undecided batch. It is equal on all of the shard's members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// Covers the shard's documents after the batch.
+    pub shard_digest: Digest,
+    /// Engine-defined: each task's facts, and what the shard assumed about the other shards.
+    #[serde(with = "serde_bytes")]
+    pub content: Vec<u8>,
+}
+
+/// The logged result of a batch. With it, a node of any shard applies the batch on its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchDecision {
+    /// Its digest covers the metadata and the digest of every shard, so it is equal on all nodes.
+    pub result: BatchResult,
+    /// The shards that the batch involves.
+    pub shard_digests: BTreeMap<ShardId, Digest>,
+    /// The indexes whose placement is new or changed. `None` for a name that no longer exists.
+    pub placements: BTreeMap<String, Option<Placement>>,
+    /// The bytes of JSON that each involved shard holds after the batch.
+    pub shard_bytes: BTreeMap<ShardId, u64>,
+    /// Engine-defined: the changes of primary keys and global totals.
+    #[serde(with = "serde_bytes")]
+    pub metadata_changes: Vec<u8>,
+}
+
+/// The combination of the reports of all involved shards.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The first task about which a shard assumed a wrong fact. The shards compute the batch again.
+    Revise {
+        task_uid: TaskUid,
+        facts: TaskFacts,
+    },
+    Decide(BatchDecision),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partitions_get_equal_shares_of_similar_ids() {
+        let placement = Placement::from_shards(&BTreeSet::from([1, 4, 7])).unwrap();
+        let mut counts = BTreeMap::<ShardId, u32>::new();
+        for number in 0..30_000 {
+            let shard = placement.find_shard(format!("part-{number}").as_bytes());
+            *counts.entry(shard).or_default() += 1;
+        }
+        assert!(counts.keys().copied().eq(placement.list_shards()));
+        assert!(counts.values().all(|count| (9_700..10_300).contains(count)), "{counts:?}");
+    }
+}
