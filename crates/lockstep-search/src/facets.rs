@@ -11,6 +11,7 @@ use lockstep_index::columns::{
 use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView, SegmentView};
 use lockstep_types::{ApiError, WorkContext, WorkError};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::facet_values::ValueSelection;
@@ -30,7 +31,7 @@ pub(crate) struct Facet<'a> {
     bounds: Option<(Number, Number)>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FacetRequest<'a> {
     pub path: &'a str,
     pub order: FacetOrder,
@@ -54,7 +55,7 @@ impl<'a> FacetRequest<'a> {
     }
 
     /// The number of first values in ascending order that decide the facet, unless all do.
-    fn get_value_limit(self) -> Option<usize> {
+    pub fn get_value_limit(self) -> Option<usize> {
         (self.order == FacetOrder::Alpha && !self.is_searched).then_some(self.limit)
     }
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use aho_corasick::AhoCorasick;
 use daachorse::DoubleArrayAhoCorasick;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::FilterFeatures;
 use crate::columns::layout::*;
@@ -20,7 +21,7 @@ use crate::columns::{
 /// The codes of a longer `IN` list are cached.
 const MAX_UNCACHED_LITERAL_COUNT: usize = 16;
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Literal {
     /// Normalized, with a timestamp in UTC.
     pub text: String,
@@ -32,7 +33,7 @@ pub(crate) struct Literal {
     pub is_identifier: bool,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) enum Condition {
     In(Vec<Literal>),
     Range(Bound<Literal>, Bound<Literal>),
@@ -42,6 +43,7 @@ pub(crate) enum Condition {
     IsNull,
     IsEmpty,
     /// A validated condition whose codes the function resolves, under the rules of a logged task.
+    #[serde(skip)]
     Custom(Box<Self>, fn(&Self, &Column) -> CodeSet),
 }
 
@@ -51,9 +53,10 @@ const ACCENTS: [Range<char>; 3] =
     ['\u{300}'..'\u{370}', '\u{11A8}'..'\u{1200}', '\u{3099}'..'\u{309B}'];
 
 /// Texts of which any may occur. None is empty.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Substrings {
     pub patterns: Vec<String>,
+    #[serde(skip)]
     automaton: OnceLock<Automaton>,
 }
 

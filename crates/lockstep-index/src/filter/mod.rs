@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use self::bind::Binder;
@@ -36,11 +37,11 @@ pub const MAX_FILTER_DEPTH: usize = 150;
 pub const MAX_CONDITION_COUNT: usize = 10_000;
 
 /// A parsed filter, independent of any index. Clones and intersections share its conditions.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Filter(Arc<Expression>);
 
 /// Every path is complete, also inside an element condition.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 enum Expression {
     Condition {
         path: String,

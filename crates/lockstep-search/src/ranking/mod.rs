@@ -22,19 +22,24 @@ use score::rules::Cost;
 pub use score::rules::PageRequest;
 pub use score::scores::RuleScore;
 use score::scores::ScoreModel;
+use serde::{Deserialize, Serialize};
 pub use text_search::{TextRequest, TextSearch};
 
 use crate::query::Query;
 pub(crate) use crate::request::{MatchingStrategy, SortCriterion};
 
 /// Ordered by rank within one search: smaller is earlier.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RankedHit<'a> {
     /// For each sort rule, the cost under the text rules before it, and the sort key.
+    #[serde(borrow)]
     sort_keys: Vec<(Cost, SortKey<'a>)>,
     cost: Cost,
-    sequence: u64,
+    /// Identifies the document in its index, on every replica and in all partitions.
+    pub sequence: u64,
+    #[serde(skip)]
     pub segment: usize,
+    #[serde(skip)]
     pub ordinal: u32,
 }
 

@@ -5,13 +5,14 @@ use lockstep_index::is_valid_document_id;
 use lockstep_parameters::{Fields, FromParameter, Parameter, Parameters, parse_body, parse_query};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
 use super::{ExcludedAttributes, Freshness, Pagination};
 
 /// A read of one document.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GetDocumentRequest {
     pub freshness: Freshness,
     pub(crate) fields: Option<Vec<String>>,
@@ -34,7 +35,7 @@ impl Parameters for GetDocumentRequest {
 }
 
 /// A read of a page of documents.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FetchRequest {
     pub freshness: Freshness,
     pub(crate) pagination: Pagination,

@@ -16,6 +16,7 @@ pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
 pub use restrictions::{ExcludedAttributes, Restrictions};
 pub use search::SearchRequest;
 pub(crate) use search::{HitOptions, MatchingStrategy, Pagination};
+use serde::{Deserialize, Serialize};
 pub use values::FilterJson;
 pub(crate) use values::SortCriterion;
 
@@ -23,7 +24,7 @@ pub(crate) use values::SortCriterion;
 const DEFAULT_LIMIT: usize = 20;
 
 /// The `minTaskUid` and `minTaskTimeoutMs` parameters, which the caller enforces.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freshness {
     pub min_task_uid: Option<TaskUid>,
     pub min_task_timeout_ms: Option<u64>,

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use lockstep_index::filter::Filter;
 use lockstep_index::{Settings, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::values::SortCriterion;
 
 /// No answer may depend on a document outside `filter`, or on the value of an excluded attribute.
 /// The default is unrestricted.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restrictions {
     /// The tenant's filter alone. The `filter` of a restricted request includes it.
     pub(crate) filter: Option<Filter>,
@@ -55,7 +56,7 @@ impl Restrictions {
 
 /// The `excludeAttributes` of a key and of its tenant token. An attribute is excluded if either
 /// list excludes it, so a token cannot widen its key.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExcludedAttributes(Vec<Arc<[String]>>);
 
 impl ExcludedAttributes {

@@ -8,6 +8,7 @@ use lockstep_index::filter::Filter;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
+use serde::{Deserialize, Serialize};
 
 use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
 use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, Restrictions};
@@ -18,7 +19,7 @@ const MAX_QUERY_BYTES: usize = 16 << 10;
 const MAX_TAG_BYTES: usize = 1024;
 
 /// A search in one index.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SearchRequest {
     pub freshness: Freshness,
     pub(crate) query: String,
@@ -38,7 +39,7 @@ pub struct SearchRequest {
     pub(crate) hit_options: HitOptions,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MatchingStrategy {
     /// Any words may be missing while few documents match.
     #[default]
@@ -51,7 +52,7 @@ pub enum MatchingStrategy {
 }
 
 /// How each hit is rendered.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HitOptions {
     /// Hidden like the attributes that are not displayed.
     pub excluded: ExcludedAttributes,
@@ -68,7 +69,7 @@ pub(crate) struct HitOptions {
 }
 
 /// `page` and `hitsPerPage` take precedence over `offset` and `limit`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pagination {
     pub offset: Option<usize>,
     pub limit: Option<usize>,

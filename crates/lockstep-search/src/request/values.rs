@@ -4,6 +4,7 @@ use lockstep_index::columns::SortDirection;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{FromParameter, Parameter, Rejection};
 use lockstep_types::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// Most elements in a list of attributes.
@@ -11,7 +12,7 @@ const MAX_ATTRIBUTE_COUNT: usize = 1000;
 /// Most criteria in `sort`.
 const MAX_SORT_CRITERION_COUNT: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SortCriterion {
     pub field: String,
     pub descending: bool,

@@ -2,12 +2,15 @@
 
 use std::cmp::Ordering;
 
+use serde::{Deserialize, Serialize};
+
 use super::layout::FIRST_VALUE_CODE;
 use super::value::decode_text;
 use super::{Column, ColumnValue, Number, ValueKey};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValueCount<'a> {
+    #[serde(borrow)]
     pub value: ColumnValue<'a>,
     pub count: u64,
 }

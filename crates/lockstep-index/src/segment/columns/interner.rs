@@ -36,6 +36,13 @@ impl<'a, 'w> ValueInterner<'a, 'w> {
         self.spellings.unwrap_or_default()
     }
 
+    /// Returns the [`ColumnValue::hash_identity`] of each id.
+    pub fn into_hashes(self) -> Vec<u128> {
+        let mut hashes = vec![0; self.ids.len()];
+        self.ids.into_iter().for_each(|(hash, id)| hashes[id as usize] = hash);
+        hashes
+    }
+
     fn intern_value(&mut self, value: ColumnValue<'a>) -> u32 {
         let next_id = self.ids.len() as u32;
         let id = *self.ids.entry(value.hash_identity()).or_insert(next_id);

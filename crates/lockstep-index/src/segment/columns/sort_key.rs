@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Number, ValueKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,12 +16,12 @@ pub enum SortDirection {
 ///
 /// In both directions, numbers precede strings and documents without a value come last. A document
 /// with several values takes the earliest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SortKey<'a> {
     AscendingNumber(Number),
     DescendingNumber(Reverse<Number>),
     AscendingString(&'a str),
-    DescendingString(Reverse<&'a str>),
+    DescendingString(#[serde(borrow)] Reverse<&'a str>),
     Missing,
 }
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{NumberSpelling, parse_number_spelling};
@@ -34,7 +35,7 @@ pub(crate) const LAST_MONTH_PREFIX: &str = "9999-12-";
 pub(super) const FURTHER_SPELLING_PREFIX: &str = "\u{10FFFF}";
 
 /// A totally ordered number that represents every `f64`, `i64` and `u64` exactly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Number {
     /// The nearest `f64`, encoded so that integer order is numeric order.
     pub(super) ordered_bits: u64,
@@ -111,14 +112,14 @@ impl fmt::Display for Number {
 }
 
 /// What sorting compares: numbers and numeric strings first, then normalized strings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ValueKey<'a> {
     Number(Number),
     String(&'a str),
 }
 
 /// A number, string or boolean of a document. Booleans are the strings `true` and `false`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnValue<'a> {
     pub key: ValueKey<'a>,
     /// The result of [`normalize_facet_text`], with a timestamp in UTC. Empty for a JSON number.

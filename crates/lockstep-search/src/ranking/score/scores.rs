@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use lockstep_index::columns::SortKey;
 use lockstep_index::{RankingRule, Settings};
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use super::rules::{
@@ -24,11 +25,11 @@ const RESPELLING_LOSS: f64 = 1e-5;
 const COMPLETE_MATCH_SCORES: [f64; 2] = [0.6, 0.9];
 
 /// The value of a hit under consecutive text rules, or under one sort rule.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RuleScore<'a> {
     /// From 0 to 1. Higher ranks earlier.
     Relevance(f64),
-    Sort(SortKey<'a>),
+    Sort(#[serde(borrow)] SortKey<'a>),
 }
 
 /// A penalty out of `max_penalty + 1` possible ones.
