@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lockstep_payload::PayloadConfig;
-use lockstep_tasks::DEFAULT_MAX_TASK_HISTORY;
-use lockstep_types::ENGINE_VERSION;
+use lockstep_tasks::{DEFAULT_MAX_TASK_HISTORY, FIRST_SHARD};
+use lockstep_types::{ENGINE_VERSION, ShardId};
 
 use crate::replica_config::ReplicaConfig;
 
@@ -25,6 +25,13 @@ pub struct ClusterConfig {
     pub join_addresses: Vec<String>,
     /// `false` for a read replica (`--non-voting`).
     pub is_voting: bool,
+    /// The shard that the node asks for when it is first admitted (`--shard`). Only the members of
+    /// the first shard vote.
+    pub requested_shard: ShardId,
+    /// The node's failure domain (`--zone`).
+    pub zone: Option<String>,
+    /// While this node leads, new indexes that name no shards are partitioned over this many.
+    pub default_partition_count: u32,
     /// How long a write is retried after its upload, not counting preparation.
     pub write_timeout: Duration,
     /// How long a task read waits for the leader before it is answered as stale (I5).
@@ -52,6 +59,9 @@ impl ClusterConfig {
             peers,
             join_addresses: Vec::new(),
             is_voting: true,
+            requested_shard: FIRST_SHARD,
+            zone: None,
+            default_partition_count: 1,
             write_timeout: Duration::from_secs(4),
             read_barrier_timeout: Duration::from_millis(1500),
             membership_timeout: Duration::from_secs(30),

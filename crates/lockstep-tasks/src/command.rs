@@ -4,14 +4,14 @@
 use std::collections::BTreeSet;
 
 use lockstep_types::{
-    ApiError, BatchResult, BatchUid, IndexOperation, NodeId, PayloadId, PayloadRef, TaskUid,
-    TimestampMicros,
+    ApiError, BatchResult, BatchUid, IndexOperation, NodeId, PayloadId, PayloadRef, ShardId,
+    TaskUid, TimestampMicros,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ApiKey, ApiKeyChange, ApiKeyIdentity, ArrivalBound, IdempotencyKey, MemberRetention,
-    QueuedWrite, RequestId, TaskFilter, TaskSummary, TaskType, UpdateBackups,
+    QueuedWrite, RequestId, SplitRequest, TaskFilter, TaskSummary, TaskType, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -67,6 +67,10 @@ pub enum Command {
     SetLeaseDuration {
         millis: u64,
     },
+    /// Sets the number of shards of each new index whose request names none.
+    SetDefaultPartitions {
+        count: u32,
+    },
     /// Gives a write its position in the order of registration.
     QueueWrite(Box<QueuedWrite>),
     /// Removes writes from the queue for good. Has no effect on those that are not in it.
@@ -86,6 +90,7 @@ pub enum TaskOperation {
     Index(IndexOperation),
     CancelTasks(Box<TaskFilter>),
     DeleteTasks(Box<TaskFilter>),
+    SplitShard(Box<SplitRequest>),
 }
 
 impl TaskOperation {
@@ -93,6 +98,7 @@ impl TaskOperation {
         match self {
             Self::CancelTasks(_) => TaskType::TaskCancelation,
             Self::DeleteTasks(_) => TaskType::TaskDeletion,
+            Self::SplitShard(_) => TaskType::NetworkTopologyChange,
             Self::Index(operation) => match operation {
                 IndexOperation::CreateIndex { .. } => TaskType::IndexCreation,
                 IndexOperation::UpdateIndex { .. } => TaskType::IndexUpdate,
@@ -146,6 +152,9 @@ pub struct RegisterTask {
     /// Whether a settings task may change `versionAttribute`. `false` below cluster version 3.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub changes_version_attribute: bool,
+    /// The `shards` of an index creation. The entry is rejected unless all of them exist.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub requested_shards: Option<BTreeSet<ShardId>>,
 }
 
 impl RegisterTask {
@@ -166,6 +175,7 @@ impl RegisterTask {
             original_enqueued_at: None,
             latest_arrival: None,
             changes_version_attribute: false,
+            requested_shards: None,
         }
     }
 

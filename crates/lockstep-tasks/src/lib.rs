@@ -10,6 +10,7 @@ mod backups;
 mod command;
 mod history;
 mod idempotency;
+mod layout;
 pub mod migration;
 mod replay;
 mod retention;
@@ -28,8 +29,9 @@ pub use history::{
     TimeRange, matches_index_pattern,
 };
 pub use idempotency::IdempotencyKey;
+pub use layout::{FIRST_SHARD, MemberRecord, PendingSplit, ShardOrigin, SplitRequest};
 pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
-pub use state::TaskState;
+pub use state::{SHARDS_VERSION, TaskState};
 pub use table::{DecodeError, RecordChange};
 pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};

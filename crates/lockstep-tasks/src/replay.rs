@@ -37,6 +37,12 @@ pub struct ReplayTask {
     /// is restored from an archive deletes them too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_task_uids: Option<Box<bytes::Bytes>>,
+    /// Set for a split task, which has no `operation`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub split: Option<Box<lockstep_types::ShardSplit>>,
+    /// As in `RegisterTask`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub requested_shards: Option<std::collections::BTreeSet<lockstep_types::ShardId>>,
 }
 
 impl ReplayTask {

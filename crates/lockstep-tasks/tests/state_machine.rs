@@ -42,6 +42,7 @@ impl Log {
             original_enqueued_at: None,
             latest_arrival: None,
             changes_version_attribute: false,
+            requested_shards: None,
             operation: TaskOperation::Index(IndexOperation::DeleteDocumentsById {
                 index_uid: "parts".into(),
                 version: None,

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_types::NodeId;
+use lockstep_tasks::{FIRST_SHARD, MemberRecord};
+use lockstep_types::{NodeId, ShardId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +30,24 @@ pub struct Member {
     /// Identifies the member's last change of address. Its disk held the id before it asked for that.
     #[serde(default)]
     pub move_id: Option<u64>,
+    /// The shard that the member asks for. The task state tells which one it has.
+    #[serde(default, skip_serializing_if = "is_first_shard")]
+    pub requested_shard: ShardId,
+    /// The member's failure domain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+}
+
+fn is_first_shard(shard: &ShardId) -> bool {
+    *shard == FIRST_SHARD
 }
 
 impl Member {
+    pub(crate) fn to_record(&self) -> MemberRecord {
+        let (name, requested_shard) = (self.name.clone(), Some(self.requested_shard));
+        MemberRecord { name, is_voting: self.is_voting, requested_shard }
+    }
+
     pub(crate) fn from_config(config: &ClusterConfig) -> Self {
         let may_found = config.join_addresses.is_empty();
         Self {
@@ -42,6 +58,8 @@ impl Member {
             engine_version: config.max_cluster_version,
             added_after_index: 0,
             move_id: None,
+            requested_shard: config.requested_shard,
+            zone: config.zone.clone(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_runtime::{Lane, Request};
-use lockstep_tasks::{LogPosition, TaskState};
+use lockstep_tasks::{FIRST_SHARD, LogPosition, TaskState};
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -70,6 +70,10 @@ impl Admissions {
         loop {
             let view = self.node.consensus.get_view();
             self.node.consensus.record_admission().await;
+            // The logged shard overrides the flags, and only the first shard has voters.
+            let shard = self.node.replica.context.get_own_shard();
+            member.is_voting =
+                self.node.config.is_voting && shard.is_none_or(|it| it == FIRST_SHARD);
             if self.node.consensus.is_superseded() {
                 if self.node.consensus.is_admitted() {
                     self.node.consensus.retire_id(view.node_id);

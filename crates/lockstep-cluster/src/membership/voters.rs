@@ -174,6 +174,7 @@ impl VoterChanges {
                 continue;
             }
             if find_role_blocker(&view, id).is_some()
+                || (!view.is_voter(id) && !self.node.read_state(|state| state.may_vote(id)))
                 || (is_tolerance_raised(&view, id) && !has_every_voter)
                 || (!view.is_voter(id) && !self.is_ready_to_vote(&view, id, caught_up_index).await)
             {

@@ -9,13 +9,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{CallError, DiskSpace, Endpoint, NetworkError, Priority, Request, Runtime};
-use lockstep_types::{EngineError, IndexEngine, NodeId};
+use lockstep_types::{BatchUid, EngineError, IndexEngine, NodeId, ShardId};
 use tokio::time::Instant;
 
-use super::{PeerKeys, ReplicaConfig};
+use super::{PeerKeys, ReplicaConfig, get_node_retention_floor};
 use crate::apply::ApplyHistory;
 use crate::clock::ClusterClock;
-use crate::consensus::{ClusterView, Consensus};
+use crate::consensus::{ClusterView, Consensus, Member};
 
 const MAX_RECONNECTION_COUNT: usize = 2;
 const RECONNECTION_DELAY: Duration = Duration::from_millis(15);
@@ -39,6 +39,30 @@ pub(crate) struct ReplicaContext {
 impl ReplicaContext {
     pub fn get_time(&self) -> Duration {
         self.runtime.clock.get_boot_time()
+    }
+
+    /// Returns `None` while this node's log does not show which shard it has.
+    pub fn get_own_shard(&self) -> Option<ShardId> {
+        let node_id = self.consensus.get_view().node_id;
+        self.consensus.read_state(|state| state.get_node_shard(node_id))
+    }
+
+    /// Returns the other members that hold the same data as this node.
+    pub fn list_shard_peers(&self) -> BTreeMap<NodeId, Member> {
+        let view = self.consensus.get_view();
+        let mut peers = view.members.clone();
+        peers.remove(&view.node_id);
+        self.consensus.read_state(|state| {
+            let shard = state.get_node_shard(view.node_id);
+            peers.retain(|id, _| shard.is_some() && state.get_node_shard(*id) == shard);
+        });
+        peers
+    }
+
+    /// Returns the first batch that this node can replay. With an older state, it copies a snapshot.
+    pub fn get_own_retention_floor(&self) -> BatchUid {
+        let node_id = self.consensus.get_view().node_id;
+        self.consensus.read_state(|state| get_node_retention_floor(state, node_id))
     }
 
     /// Answers peer requests of type `R` with a method of `component`.

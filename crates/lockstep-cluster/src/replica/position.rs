@@ -1,7 +1,7 @@
 //! Positions in the sequence of batches, and their comparison with the log.
 
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, BatchResult, BatchUid, TaskUid};
+use lockstep_types::{AppliedPosition, BatchResult, BatchUid, NodeId, TaskUid};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,14 @@ pub(crate) fn count_registered_tasks(state: &TaskState) -> u64 {
 
 pub(crate) fn get_retention_floor(state: &TaskState) -> BatchUid {
     count_batches(state.retention().floor)
+}
+
+/// Returns the first batch that the node `node_id` can replay, which its shard decides.
+pub(crate) fn get_node_retention_floor(state: &TaskState, node_id: NodeId) -> BatchUid {
+    match state.get_node_shard(node_id) {
+        Some(shard) => state.get_shard_floor(shard).map_or(0, |uid| uid + 1),
+        None => get_retention_floor(state),
+    }
 }
 
 /// Returns the number of tasks up to `last_task_uid` that an operator has failed.

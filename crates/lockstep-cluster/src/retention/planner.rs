@@ -193,7 +193,10 @@ impl RetentionPlanner {
                 retention_floor: get_retention_floor(state),
                 records: state.retention().members.clone(),
                 members: view.members.keys().copied().collect(),
-                voter_sets: state.get_required_voter_sets(),
+                voter_sets: state
+                    .list_shards()
+                    .flat_map(|it| state.list_checkpoint_sets(it))
+                    .collect(),
                 reports,
                 first_batch_within_budget: self.find_first_batch_within_budget(state, budget_bytes),
                 pin_timeout: self.context.config.pin_timeout,

@@ -104,13 +104,13 @@ impl SampleComparer {
     }
 
     async fn collect_samples(&self) -> Option<(QueryHashes, Vec<QueryHashes>)> {
-        let (view, seed) =
-            (self.context.consensus.get_view(), self.context.runtime.random.generate_u64());
-        let mut peers =
-            Vec::from_iter(view.members.values().filter(|member| member.name != self.context.name));
+        let seed = self.context.runtime.random.generate_u64();
+        // The peers are listed second, so that they reflect every split that the version does.
+        let version = self.load_version()?;
+        let mut peers = Vec::from_iter(self.context.list_shard_peers().into_values());
+        peers.retain(|member| member.name != self.context.name);
         let first_index = (seed as usize).checked_rem(peers.len())?;
         peers.rotate_left(first_index);
-        let version = self.load_version()?;
         let request = SampleRequest { release: RELEASE.into(), position: version.position, seed };
         let calls = (peers.iter().take(PEER_COUNT))
             .map(|peer| self.context.endpoint.call(&peer.address, &request, SAMPLE_TIMEOUT));

@@ -23,7 +23,7 @@ use super::server::{CloseSnapshot, HOLD_TIMEOUT, OpenSnapshot, ReadChunk, Snapsh
 use crate::consensus::Member;
 use crate::replica::{
     ApplierPhase, CatchUpStage, DigestCheck, ReplicaContext, ReplicaState, TransferProgress,
-    count_batches, get_retention_floor,
+    count_batches,
 };
 use crate::scrub::Scrub;
 
@@ -138,11 +138,12 @@ impl SnapshotClient {
     }
 
     async fn transfer_from_members(&self, policy: SpacePolicy) -> Result<(), TransferError> {
-        let retention_floor = self.context.consensus.read_state(get_retention_floor);
+        let retention_floor = self.context.get_own_retention_floor();
         let applied_batch_count = count_batches(self.state.get_progress().staged_position);
         let min_batch_count = retention_floor.max(applied_batch_count + 1);
         let open_request = OpenSnapshot {
             receiver_name: self.context.name.clone(),
+            receiver_id: self.context.consensus.get_view().node_id,
             min_batch_count,
             can_rebuild_sections: true,
         };
@@ -176,10 +177,10 @@ impl SnapshotClient {
         &self,
         checkpoint: &Arc<Checkpoint>,
     ) -> Result<(), TransferError> {
-        let view = self.context.consensus.get_view();
-        let others = view.members.values().filter(|member| member.name != self.context.name);
+        let peers = self.context.list_shard_peers().into_values();
+        let others = peers.filter(|member| member.name != self.context.name);
         let sources = Vec::from_iter(others.map(|member| Source {
-            member: member.clone(),
+            member,
             is_leader: false,
             files: checkpoint.files.iter().copied().collect(),
             has_failed: false.into(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_types::{Checkpoint, EngineError, IndexFile};
+use lockstep_types::{BatchUid, Checkpoint, EngineError, IndexFile, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub(super) const MAX_CHUNK_BYTES: u64 = 2 << 20;
 #[derive(Serialize, Deserialize)]
 pub(super) struct OpenSnapshot {
     pub receiver_name: String,
+    /// Tells the receiver's shard. The source's log decides, because it covers the checkpoint.
+    #[serde(default)]
+    pub receiver_id: NodeId,
     pub min_batch_count: u64,
     /// False for release 0.3.0, which gets no offer because it cannot open this release's checkpoints.
     #[serde(default)]
@@ -94,17 +97,30 @@ impl SnapshotServer {
             .filter(|_| self.state.get_progress().has_verified_base())
     }
 
+    /// Whether `receiver_id` has this node's state after batch `batch_uid`. Both halves of a split
+    /// share every earlier state.
+    fn has_same_state(&self, receiver_id: NodeId, batch_uid: BatchUid) -> bool {
+        let own_id = self.context.consensus.get_view().node_id;
+        self.context.consensus.read_state(|state| {
+            let shard = state.get_batch_shard(own_id, batch_uid);
+            shard.is_some() && shard == state.get_batch_shard(receiver_id, batch_uid)
+        })
+    }
+
     async fn handle_open_snapshot(self: Arc<Self>, request: OpenSnapshot) -> Option<SnapshotOffer> {
-        let OpenSnapshot { receiver_name, min_batch_count, can_rebuild_sections } = request;
-        let is_recent =
-            |checkpoint: &Arc<Checkpoint>| checkpoint.position.batch_uid + 1 >= min_batch_count;
+        let OpenSnapshot { receiver_name, receiver_id, min_batch_count, can_rebuild_sections } =
+            request;
+        let is_usable = |checkpoint: &Arc<Checkpoint>| {
+            let batch_uid = checkpoint.position.batch_uid;
+            batch_uid + 1 >= min_batch_count && self.has_same_state(receiver_id, batch_uid)
+        };
         let newest = self
             .get_verified_checkpoint()
-            .filter(is_recent)
+            .filter(is_usable)
             .filter(|_| can_rebuild_sections)
             .filter(|_| receiver_name != self.context.name)?;
         let mut holds = self.holds.lock();
-        let held = holds.remove(&receiver_name).map(|hold| hold.0).filter(is_recent);
+        let held = holds.remove(&receiver_name).map(|hold| hold.0).filter(is_usable);
         let offer =
             SnapshotOffer { is_resumed: held.is_some(), checkpoint: held.unwrap_or(newest) };
         holds.insert(receiver_name, (offer.checkpoint.clone(), self.context.get_time()));

@@ -40,7 +40,6 @@ const UNUSED_TASK_TYPES: &[&str] = &[
     "export",
     "upgradeDatabase",
     "indexCompaction",
-    "networkTopologyChange",
     "dsrUpdate",
     "dsrClear",
 ];

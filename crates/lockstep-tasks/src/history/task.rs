@@ -29,6 +29,8 @@ pub enum TaskType {
     IndexSwap,
     TaskCancelation,
     TaskDeletion,
+    /// The split of a shard. SDKs know this name from Meilisearch.
+    NetworkTopologyChange,
 }
 
 #[derive(

@@ -6,6 +6,7 @@ mod queries;
 mod recovery;
 mod registration;
 mod retention;
+mod splits;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -21,8 +22,10 @@ use self::api_keys::update_api_key_once;
 use self::batching::{fail_task, finish_batches, start_batch};
 use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
+pub use self::splits::SHARDS_VERSION;
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
+use crate::layout::Layout;
 use crate::shards::Shards;
 use crate::table::{StoredTable, Table};
 use crate::write_queue::WriteQueue;
@@ -86,6 +89,7 @@ pub(crate) struct Header {
     pub retention: Retention,
     pub lease_duration_millis: Option<u64>,
     pub cluster_version: u32,
+    pub layout: Layout,
     pub shards: Shards,
     pub backups: Backups,
     pub api_key_revision: u64,
@@ -148,6 +152,10 @@ impl TaskState {
             }
             Command::SetLeaseDuration { millis } => {
                 self.header.lease_duration_millis = Some(millis);
+                Ok(Reply::Applied)
+            }
+            Command::SetDefaultPartitions { count } => {
+                self.header.layout.default_partition_count = Some(count);
                 Ok(Reply::Applied)
             }
             Command::QueueWrite(write) => {

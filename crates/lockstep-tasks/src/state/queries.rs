@@ -161,6 +161,11 @@ impl TaskState {
         &self.header.retention
     }
 
+    /// The last batch that a member of `shard` cannot replay, and must have in its checkpoint.
+    pub fn get_shard_floor(&self, _shard: lockstep_types::ShardId) -> Option<BatchUid> {
+        self.header.retention.floor.map(|floor| floor.batch_uid)
+    }
+
     pub fn retained_payloads(
         &self,
     ) -> impl DoubleEndedIterator<Item = &PayloadRef> + ExactSizeIterator {
@@ -205,7 +210,7 @@ impl TaskState {
         members: &BTreeMap<NodeId, MemberRetention>,
     ) -> Option<BatchUid> {
         let mut floor = self.header.last_finished_position?.batch_uid;
-        for voters in self.get_required_voter_sets() {
+        for voters in self.list_shards().flat_map(|shard| self.list_checkpoint_sets(shard)) {
             let mut checkpoints: Vec<_> = voters
                 .iter()
                 .map(|id| members.get(id).and_then(|member| member.checkpoint))

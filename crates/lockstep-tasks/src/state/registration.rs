@@ -6,6 +6,7 @@ use serde_json::json;
 
 use super::api_keys::check_authorizing_key;
 use super::retention::{close_payload_id, retain_payload};
+use super::splits::{begin_split, check_requested_shards, check_split};
 use crate::{
     ArrivalBound, LeaderTime, PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskArrival,
     TaskFilter, TaskOperation, TaskState, TaskStatus, TaskSummary,
@@ -71,6 +72,12 @@ pub(super) fn register_task(
         record.authorizing_key_uid.as_deref(),
         record.authorizing_key.as_ref(),
     )?;
+    if let TaskOperation::SplitShard(request) = &record.operation {
+        check_split(state, request)?;
+    }
+    if let Some(shards) = &record.requested_shards {
+        check_requested_shards(state, shards)?;
+    }
 
     let uid = state.header.next_task_uid;
     state.header.next_task_uid += 1;
@@ -80,7 +87,7 @@ pub(super) fn register_task(
     }
     record_term_start(state, uid, enqueued_at);
     let task_type = record.operation.task_type();
-    let mut deleted_task_uids = None;
+    let (mut deleted_task_uids, mut split) = (None, None);
     let (operation, details_patch) = match record.operation {
         TaskOperation::Index(operation) => (Some(operation), None),
         TaskOperation::CancelTasks(filter) => (None, Some(cancel_tasks(state, &filter, uid))),
@@ -88,6 +95,11 @@ pub(super) fn register_task(
             let (details_patch, mut uids) = delete_tasks(state, &filter);
             uids.run_optimize();
             deleted_task_uids = Some(Box::new(uids.serialize::<Portable>().into()));
+            (None, Some(details_patch))
+        }
+        TaskOperation::SplitShard(request) => {
+            let details_patch = begin_split(state, uid, &request);
+            split = Some(Box::new(request.split));
             (None, Some(details_patch))
         }
     };
@@ -126,6 +138,8 @@ pub(super) fn register_task(
             is_failed_by_operator: false,
             has_failed: false,
             deleted_task_uids,
+            split,
+            requested_shards: record.requested_shards,
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
             arrival,

@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use lockstep_cluster::ClusterConfig;
 use lockstep_http::{HttpConfig, TlsFiles};
-use lockstep_types::MemoryBudget;
+use lockstep_tasks::FIRST_SHARD;
+use lockstep_types::{MemoryBudget, ShardId};
 
 use super::cluster_secret::ClusterSecretOptions;
 use super::config::NodeConfig;
@@ -56,6 +57,16 @@ pub struct ServeOptions {
     /// Be a read replica that never votes
     #[arg(long, requires_if("true", "other_nodes"))]
     non_voting: bool,
+    /// The shard to join. A new shard is created once three members ask for it. Only the members of
+    /// shard 0 vote. After the node's first start, only `cluster split` changes its shard
+    #[arg(long, value_name = "N", default_value_t = FIRST_SHARD)]
+    shard: ShardId,
+    /// This node's failure domain, such as a rack or an availability zone
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    zone: Option<String>,
+    /// While this node leads, a new index that names no shards is partitioned over this many
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    default_partitions: u32,
     /// What a search gets when no node with a read lease is reachable
     #[arg(long, value_name = "POLICY", default_value = "serve")]
     stale_reads: StaleReads,
@@ -81,7 +92,7 @@ fn parse_name(name: &str) -> Result<String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     ensure!(
         (1..=253).contains(&name.len()) && name.bytes().all(is_allowed),
-        "a node name has 1 to 253 letters, digits, hyphens, underscores or dots"
+        "a name has 1 to 253 letters, digits, hyphens, underscores or dots"
     );
     Ok(name.to_owned())
 }
@@ -135,6 +146,11 @@ impl ServeOptions {
 
     pub fn build_config(self) -> Result<NodeConfig> {
         let (peer_address, peers) = self.resolve_peers()?;
+        ensure!(
+            self.shard == FIRST_SHARD || peers.len() > 1 || !self.join.is_empty(),
+            "--shard {} requires --join or --peers, because a cluster begins with shard {FIRST_SHARD}",
+            self.shard
+        );
         let (http_address, master_key) = (self.http_addr, self.master_key.load_key()?);
         let cluster_secret = self.cluster_secret.load_secrets()?.into_iter().next();
         ensure!(
@@ -170,7 +186,10 @@ impl ServeOptions {
             http: HttpConfig { master_key, previous_master_key, tls, ..HttpConfig::default() },
             cluster: ClusterConfig {
                 join_addresses: self.join,
-                is_voting: !self.non_voting,
+                is_voting: !self.non_voting && self.shard == FIRST_SHARD,
+                requested_shard: self.shard,
+                zone: self.zone,
+                default_partition_count: self.default_partitions,
                 runtime_directory: self.runtime_dir,
                 ..ClusterConfig::new(self.name, self.data_dir, peers)
             },

@@ -91,8 +91,7 @@ fn convert_membership(membership: MembershipV1) -> Result<Membership, StoreError
                 is_voting,
                 founding_peers,
                 engine_version,
-                added_after_index: 0,
-                move_id: None,
+                ..Member::default()
             },
         )
     });

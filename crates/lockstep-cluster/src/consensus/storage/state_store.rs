@@ -3,6 +3,7 @@
 //! The file is the snapshot: building one only syncs the file, and its records are read only when
 //! a follower needs them.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -10,7 +11,10 @@ use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
 use lockstep_runtime::{ClusterId, Priority, Runtime};
-use lockstep_tasks::{Command, LogPosition, RecordChange, Reply, TaskOperation, TaskState};
+use lockstep_tasks::{
+    Command, LogPosition, MemberRecord, RecordChange, Reply, TaskOperation, TaskState,
+};
+use lockstep_types::NodeId;
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
@@ -22,7 +26,7 @@ use super::durable_file::DurableFile;
 use super::record_file::{Records, StoreError};
 use super::state_lock::{StateLock, leave_executor};
 use crate::consensus::types::{
-    Entry, LogId, RaftTypes, SnapshotMeta, StoredMembership, to_position,
+    Entry, LogId, Membership, RaftTypes, SnapshotMeta, StoredMembership, to_position,
 };
 
 /// Differs from every key of [`TaskState`].
@@ -54,6 +58,10 @@ impl StateHeader {
     }
 }
 
+fn list_member_records(membership: &Membership) -> BTreeMap<NodeId, MemberRecord> {
+    membership.nodes().map(|(id, member)| (*id, member.to_record())).collect()
+}
+
 /// The task state with the log position and the membership that it reflects.
 #[derive(Default)]
 pub struct AppliedState {
@@ -65,9 +73,13 @@ pub struct AppliedState {
 
 impl AppliedState {
     pub(super) fn from_records(records: &Records) -> Result<Self, StoreError> {
-        let tasks = TaskState::from_records(records.iter().filter(|(key, _)| *key != HEADER_KEY))
-            .map_err(StoreError::from_decode_error)?;
-        Ok(Self { header: StateHeader::from_records(records)?, tasks, is_applying: false })
+        let mut tasks =
+            TaskState::from_records(records.iter().filter(|(key, _)| *key != HEADER_KEY))
+                .map_err(StoreError::from_decode_error)?;
+        let header = StateHeader::from_records(records)?;
+        // The task state of an earlier release lacks the members.
+        tasks.set_member_records(list_member_records(header.meta.last_membership.membership()));
+        Ok(Self { header, tasks, is_applying: false })
     }
 
     pub(super) fn to_records(&self) -> Records {
@@ -85,6 +97,7 @@ impl AppliedState {
             EntryPayload::Blank => self.tasks.apply_blank(position),
             EntryPayload::Membership(membership) => {
                 self.tasks.apply_membership(position, membership.get_joint_config().clone());
+                self.tasks.set_member_records(list_member_records(&membership));
                 self.header.meta.last_membership =
                     StoredMembership::new(Some(entry.log_id), membership);
             }
