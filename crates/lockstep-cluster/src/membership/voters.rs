@@ -180,6 +180,12 @@ impl VoterChanges {
             {
                 continue;
             }
+            // A learner retires the voter of its name, so no earlier learner may outlast a promotion.
+            let mut namesakes = &view.find_member_ids(&view.members[&id].name) - &current_voters;
+            if namesakes.remove(&id) && !namesakes.is_empty() {
+                let change = MembershipChange::RemoveLearners(namesakes);
+                return Ok(self.node.consensus.change_membership(term, change).await?);
+            }
             let deadline = Instant::now() + self.node.config.raft.call_timeout;
             return self.change_voters(term, voters, view.is_voter(id), deadline).await;
         }

@@ -352,3 +352,30 @@ fn demotion_that_lacks_its_majority_delays_no_replacement() {
         simulation.time_recovery();
     });
 }
+
+/// The leader dies between adding the second learner of a name and removing the first.
+#[test]
+fn voter_that_was_wiped_twice_keeps_its_last_id() {
+    super::run_scenario(|simulation, leader, followers| {
+        let (wiped, observer) = (followers[0], followers[1]);
+        let name = format_host_name(wiped);
+        let count_ids = |simulation: &Simulation| {
+            let view = simulation.get_node(observer).consensus().get_view();
+            view.members.values().filter(|member| member.name == name).count()
+        };
+        for id_count in [2, 3] {
+            simulation.kill_process(wiped);
+            simulation.run_for_millis(200);
+            simulation.replace_disk(wiped, DiskImage::default());
+            simulation.start_hosts(&[wiped]);
+            simulation.wait_until(|simulation| count_ids(simulation) == id_count);
+        }
+        let expected_id = simulation.get_node_id(wiped);
+        simulation.kill_process(leader);
+        simulation.run_steps(LONG_WAIT, |simulation| {
+            assert_eq!(simulation.get_node_id(wiped), expected_id);
+        });
+        assert!(simulation.get_node(observer).consensus().get_view().is_voter(expected_id));
+        assert_eq!(count_ids(simulation), 1);
+    });
+}

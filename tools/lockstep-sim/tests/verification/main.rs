@@ -52,10 +52,3 @@ fn queued_writes_keep_their_order_under_clock_errors() {
         run_seed(seed).unwrap();
     }
 }
-
-/// An open bug. A change to any message gives this seed another schedule.
-#[test]
-#[should_panic(expected = "no write was acknowledged")]
-fn writes_resume_after_healing_in_seed_20718() {
-    run_seeds([20718]);
-}
