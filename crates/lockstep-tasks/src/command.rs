@@ -10,8 +10,9 @@ use lockstep_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiKey, ApiKeyChange, ApiKeyIdentity, ArrivalBound, IdempotencyKey, MemberRetention,
-    QueuedWrite, RequestId, SplitRequest, TaskFilter, TaskSummary, TaskType, UpdateBackups,
+    ApiKey, ApiKeyChange, ApiKeyIdentity, ArrivalBound, DecideBatch, IdempotencyKey,
+    MemberRetention, QueuedWrite, RequestId, ReviseTask, SplitRequest, TaskFilter, TaskSummary,
+    TaskType, UpdateBackups,
 };
 
 /// Exclusive limit on the encoded size of a task record (I1).
@@ -30,10 +31,22 @@ pub struct LogPosition {
 pub enum Command {
     RegisterTask(Box<RegisterTask>),
     /// Starts a batch of the oldest unbatched tasks. Has no effect when there are none, so the
-    /// leader can append it directly behind a `RegisterTask`.
+    /// leader can append it directly behind a `RegisterTask`. Behind an undecided batch it has none
+    /// either, and the entry that decides that batch starts the next.
     StartBatch {
         timestamp: TimestampMicros,
         engine_version: u32,
+    },
+    ReviseTask(ReviseTask),
+    DecideBatch(Box<DecideBatch>),
+    /// Aborts every undecided task that involves `shard`, and refuses new ones. If `shard` is not
+    /// yet a shard of a sharded cluster, it only aborts the split that involves it.
+    SuspendShard {
+        shard: ShardId,
+        timestamp: TimestampMicros,
+    },
+    ResumeShard {
+        shard: ShardId,
     },
     FinishBatch(FinishBatch),
     UpdateRetention(UpdateRetention),
@@ -41,7 +54,7 @@ pub enum Command {
     PrepareMembership {
         voters: Option<BTreeSet<NodeId>>,
     },
-    /// Fails an unfinished task on every replica.
+    /// Fails an unfinished task on every replica, unless a decision includes it.
     FailTask {
         task_uid: TaskUid,
     },

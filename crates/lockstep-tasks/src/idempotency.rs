@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use lockstep_types::{ApiError, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, ErrorCode, ShardId, TaskUid, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskSummary;
@@ -126,9 +126,9 @@ pub(crate) struct KeyLog<const LIFETIME_HOURS: u64> {
 }
 
 impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
-    fn is_expired(task: &TaskSummary, newest_task: &TaskSummary) -> bool {
-        task.uid + MIN_RETAINED_TASK_COUNT < newest_task.uid
-            && task.enqueued_at + LIFETIME_HOURS * HOUR_MICROS < newest_task.enqueued_at
+    fn is_expired(uid: TaskUid, enqueued_at: TimestampMicros, newest_task: &TaskSummary) -> bool {
+        uid + MIN_RETAINED_TASK_COUNT < newest_task.uid
+            && enqueued_at + LIFETIME_HOURS * HOUR_MICROS < newest_task.enqueued_at
     }
 
     fn get_last_task(&self) -> Option<&TaskSummary> {
@@ -149,7 +149,7 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
     /// Removes one chunk at most, which bounds the time of an entry after a long idle period.
     fn remove_expired_chunk(&mut self, newest_task: &TaskSummary) {
         if let Some((&sequence, chunk)) = self.chunks.first_key_value()
-            && Self::is_expired(&chunk.last_task, newest_task)
+            && Self::is_expired(chunk.last_task.uid, chunk.last_task.enqueued_at, newest_task)
         {
             for fingerprint in chunk.list_fingerprints() {
                 let is_entry = |entry: &_| *entry == (fingerprint, sequence as u32);
@@ -167,9 +167,18 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
             .for_each(|(sequence, chunk)| index_chunk(&mut self.index, *sequence, chunk));
     }
 
-    fn find_record(&self, key: StoredKey, newest_task: &TaskSummary) -> Option<KeyRecord> {
-        let is_match =
-            |record: &KeyRecord| record.key == key && !Self::is_expired(&record.task, newest_task);
+    /// A key has several records only if all but its last are expired or released.
+    fn find_record(
+        &self,
+        key: StoredKey,
+        newest_task: &TaskSummary,
+        is_released: impl Fn(TaskUid) -> bool,
+    ) -> Option<KeyRecord> {
+        let is_match = |KeyRecord { key: other, task, .. }: &KeyRecord| {
+            *other == key
+                && !Self::is_expired(task.uid, task.enqueued_at, newest_task)
+                && !is_released(task.uid)
+        };
         self.recent.values().find(|record| is_match(record)).cloned().or_else(|| {
             let fingerprint = get_fingerprint(&key);
             let candidates = self.index.iter_hash(hash_fingerprint(fingerprint));
@@ -180,16 +189,32 @@ impl<const LIFETIME_HOURS: u64> KeyLog<LIFETIME_HOURS> {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct AbortedTask {
+    enqueued_at: TimestampMicros,
+    pub shard: ShardId,
+}
+
+type ClientKeyLog = KeyLog<24>;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct IdempotencyTable {
-    pub client_keys: KeyLog<24>,
+    pub client_keys: ClientKeyLog,
     pub generated_keys: KeyLog<1>,
+    /// Kept for as long as a client's key, which an abort releases. A generated key stays in use, so
+    /// that a delayed copy of the refused request finds the aborted task.
+    pub aborted_tasks: Table<TaskUid, AbortedTask>,
 }
 
 impl IdempotencyTable {
     pub fn insert(&mut self, key: IdempotencyKey, task: TaskSummary) {
         self.client_keys.remove_expired_chunk(&task);
         self.generated_keys.remove_expired_chunk(&task);
+        if let Some((uid, aborted)) = self.aborted_tasks.first_key_value()
+            && ClientKeyLog::is_expired(*uid, aborted.enqueued_at, &task)
+        {
+            self.aborted_tasks.pop_first();
+        }
         let request_hash =
             (!key.is_generated).then(|| u64::from_le_bytes(truncate_bytes(key.request_hash)));
         let record = KeyRecord { key: truncate_bytes(key.key), request_hash, task };
@@ -197,6 +222,10 @@ impl IdempotencyTable {
             true => self.generated_keys.append_record(record),
             false => self.client_keys.append_record(record),
         }
+    }
+
+    pub fn record_abort(&mut self, uid: TaskUid, enqueued_at: TimestampMicros, shard: ShardId) {
+        self.aborted_tasks.insert(uid, AbortedTask { enqueued_at, shard });
     }
 
     pub fn rebuild_index(&mut self) {
@@ -227,9 +256,12 @@ impl IdempotencyTable {
     fn find_record(&self, key: &IdempotencyKey) -> Option<KeyRecord> {
         let last_tasks = [self.client_keys.get_last_task(), self.generated_keys.get_last_task()];
         let newest_task = last_tasks.into_iter().flatten().max_by_key(|task| task.uid)?;
+        let is_aborted = |uid| self.aborted_tasks.contains_key(&uid);
         match key.is_generated {
-            true => self.generated_keys.find_record(truncate_bytes(key.key), newest_task),
-            false => self.client_keys.find_record(truncate_bytes(key.key), newest_task),
+            true => {
+                self.generated_keys.find_record(truncate_bytes(key.key), newest_task, |_| false)
+            }
+            false => self.client_keys.find_record(truncate_bytes(key.key), newest_task, is_aborted),
         }
     }
 }

@@ -8,6 +8,7 @@ mod api_keys;
 mod arrival;
 mod backups;
 mod command;
+mod decision;
 mod history;
 mod idempotency;
 mod layout;
@@ -24,6 +25,7 @@ pub use api_keys::{ApiKey, ApiKeyChange, ApiKeyIdentity};
 pub use arrival::{ArrivalBound, LeaderTime, LocalTime, TaskArrival};
 pub use backups::{BackupPin, Backups, UpdateBackups};
 pub use command::*;
+pub use decision::{DecideBatch, ReviseTask, ShardedBatch};
 pub use history::{
     Batch, BatchListing, Page, PageRequest, Task, TaskFilter, TaskStatus, TaskSummary, TaskType,
     TimeRange, matches_index_pattern,
@@ -32,6 +34,7 @@ pub use idempotency::IdempotencyKey;
 pub use layout::{FIRST_SHARD, MemberRecord, PendingSplit, ShardOrigin, SplitRequest};
 pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
+pub use shards::build_shard_unavailable_error;
 pub use state::{SHARDS_VERSION, TaskState};
 pub use table::{DecodeError, RecordChange};
 pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};

@@ -1,21 +1,116 @@
-//! The placement of each index.
+//! The placement of each index, and which shards take writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_types::Placement;
+use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, Placement, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::TaskState;
 
+/// What an index adds to the load of each of its shards, so that empty indexes spread too.
+const INDEX_WEIGHT_BYTES: u64 = 1 << 30;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Shards {
-    pub placements: BTreeMap<String, Placement>,
+    /// Each suspended shard, with the number of batches that had started at its suspension.
+    pub suspensions: BTreeMap<ShardId, u64>,
+    /// The bytes of JSON in each shard. Like `digest`, it is from the last decided batch.
+    pub sizes_bytes: BTreeMap<ShardId, u64>,
+    pub digest: Digest,
+}
+
+pub fn build_shard_unavailable_error(shard: ShardId) -> ApiError {
+    let message = format!(
+        "The write was not applied: it needs shard {shard}, which has too few working members. \
+         Send it again later."
+    );
+    ApiError::new(ErrorCode::ShardUnavailable, message)
 }
 
 impl TaskState {
     /// Returns the placement as of the last decided batch. An unsharded cluster records none.
     pub fn get_placement(&self, index_uid: &str) -> Option<&Placement> {
-        self.header.shards.placements.get(index_uid)
+        self.placements.get(index_uid)
+    }
+
+    pub fn list_placements(&self) -> impl Iterator<Item = (&String, &Placement)> {
+        self.placements.iter()
+    }
+
+    /// Returns the bytes of JSON that `shard` holds after the last decided batch.
+    pub fn get_shard_bytes(&self, shard: ShardId) -> u64 {
+        self.header.shards.sizes_bytes.get(&shard).copied().unwrap_or(0)
+    }
+
+    pub fn is_shard_suspended(&self, shard: ShardId) -> bool {
+        self.header.shards.suspensions.contains_key(&shard)
+    }
+
+    /// For a suspended shard, returns the number of batches that had started at its suspension.
+    pub fn get_suspension_batch_count(&self, shard: ShardId) -> Option<u64> {
+        self.header.shards.suspensions.get(&shard).copied()
+    }
+
+    /// Returns the shards that `operation` would involve if its batch started now.
+    pub fn list_operation_shards(
+        &self,
+        operation: &IndexOperation,
+        requested_shards: Option<&BTreeSet<ShardId>>,
+    ) -> BTreeSet<ShardId> {
+        self.place_indexes(operation, requested_shards, &mut BTreeMap::new())
+    }
+
+    /// Fails with `shard_unavailable` if `operation` needs a suspended shard.
+    pub fn check_shards_are_available(
+        &self,
+        operation: &IndexOperation,
+        requested_shards: Option<&BTreeSet<ShardId>>,
+    ) -> Result<(), ApiError> {
+        if self.header.shards.suspensions.is_empty() {
+            return Ok(());
+        }
+        let mut shards = self.list_operation_shards(operation, requested_shards).into_iter();
+        let suspended_shard = shards.find(|shard| self.is_shard_suspended(*shard));
+        suspended_shard.map_or(Ok(()), |shard| Err(build_shard_unavailable_error(shard)))
+    }
+
+    /// Adds each index that `operation` names to `batch_placements`, and returns their shards. A
+    /// missing index joins an existing one of the same task, so that a rename involves no other shard.
+    pub(crate) fn place_indexes(
+        &self,
+        operation: &IndexOperation,
+        requested_shards: Option<&BTreeSet<ShardId>>,
+        batch_placements: &mut BTreeMap<String, Placement>,
+    ) -> BTreeSet<ShardId> {
+        let index_uids = operation.list_index_uids();
+        let find_placement = |uid: &&str| batch_placements.get(*uid).or(self.get_placement(uid));
+        let default_placement = (index_uids.iter().find_map(find_placement).cloned())
+            .or_else(|| Placement::from_shards(requested_shards?))
+            .unwrap_or_else(|| self.select_new_placement(batch_placements));
+        let mut shards = BTreeSet::from_iter(default_placement.list_shards());
+        for uid in index_uids {
+            let placement = self.get_placement(uid).unwrap_or(&default_placement);
+            let entry = batch_placements.entry(uid.to_owned());
+            shards.extend(entry.or_insert_with(|| placement.clone()).list_shards());
+        }
+        shards
+    }
+
+    /// Selects the least loaded shards, and a suspended one only if the others are too few.
+    fn select_new_placement(&self, batch_placements: &BTreeMap<String, Placement>) -> Placement {
+        let mut loads =
+            BTreeMap::from_iter(self.list_shards().map(|id| (id, self.get_shard_bytes(id))));
+        let new_placements =
+            batch_placements.iter().filter(|(uid, _)| !self.placements.contains_key(*uid));
+        for (_, placement) in self.placements.iter().chain(new_placements) {
+            for shard in placement.list_shards() {
+                *loads.entry(shard).or_default() += INDEX_WEIGHT_BYTES;
+            }
+        }
+        let mut shards = Vec::from_iter(loads.keys().copied());
+        shards.sort_by_key(|shard| (self.is_shard_suspended(*shard), loads[shard]));
+        shards.truncate((self.get_default_partition_count() as usize).max(1));
+        Placement::from_shards(&BTreeSet::from_iter(shards)).expect("shard 0 always exists")
     }
 }

@@ -116,12 +116,19 @@ impl WriteQueue {
         for &id in ids {
             let Some(log_index) = self.log_indexes.remove(&id) else { continue };
             self.entries.remove(&log_index);
-            let sequence = self.closed_ids.last_key_value().map_or(0, |(last, _)| last + 1);
-            self.closed_ids.insert(sequence, id);
-            self.closed_id_set.insert(id);
-            if self.closed_ids.len() > MAX_CLOSED_ID_COUNT {
-                self.closed_id_set.remove(&self.closed_ids.pop_first().expect("it is full"));
-            }
+            self.close_id(id);
+        }
+    }
+
+    /// Prevents every later registration of `id`.
+    pub fn close_id(&mut self, id: RequestId) {
+        if !self.closed_id_set.insert(id) {
+            return;
+        }
+        let sequence = self.closed_ids.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.closed_ids.insert(sequence, id);
+        if self.closed_ids.len() > MAX_CLOSED_ID_COUNT {
+            self.closed_id_set.remove(&self.closed_ids.pop_first().expect("it is full"));
         }
     }
 }

@@ -69,6 +69,10 @@ pub struct TaskSummary {
     pub index_uid: Option<String>,
     pub task_type: TaskType,
     pub enqueued_at: TimestampMicros,
+    /// Whether the task was registered in a cluster with shards. It may then be aborted, so the
+    /// response waits for `TaskState::get_task_decision`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_decision: bool,
 }
 
 /// Every task, a canceled one too, reaches its final status when its batch finishes, so that P5

@@ -3,7 +3,39 @@
 use croaring::Bitmap64;
 use lockstep_types::{ApiError, BatchResult, ErrorCode, TaskUid, TimestampMicros};
 
-use crate::{FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, Reply, TaskState, TaskStatus};
+use super::decisions::{abort_tasks, decide_batch_without_shards, select_tasks, withdraw_task};
+use crate::{
+    FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, Reply, TaskState, TaskStatus,
+    build_shard_unavailable_error,
+};
+
+impl TaskState {
+    fn is_next_batch_sharded(&self) -> bool {
+        let first_uid = self.header.next_unbatched_task_uid;
+        self.is_sharded() || self.get_pending_split().is_some_and(|it| it.task_uid == first_uid)
+    }
+
+    /// Whether `StartBatch` would have an effect. The first split waits until every earlier batch is
+    /// finished, because `FailTask` can change those until then.
+    pub fn can_start_batch(&self) -> bool {
+        let is_first_split = self.is_next_batch_sharded() && !self.is_sharded();
+        self.has_unbatched_tasks()
+            && self.get_undecided_batch().is_none()
+            && !(is_first_split && self.count_unfinished_batches() > 0)
+    }
+}
+
+/// Follows each entry that may remove the obstacle to a batch that needs a decision.
+pub(super) fn start_sharded_batches(
+    state: &mut TaskState,
+    log_index: u64,
+    timestamp: TimestampMicros,
+) -> Reply {
+    match state.is_next_batch_sharded() {
+        true => start_batch(state, log_index, timestamp, state.cluster_version()),
+        false => Reply::Applied,
+    }
+}
 
 pub(super) fn start_batch(
     state: &mut TaskState,
@@ -11,14 +43,38 @@ pub(super) fn start_batch(
     timestamp: TimestampMicros,
     engine_version: u32,
 ) -> Reply {
-    if !state.has_unbatched_tasks() {
-        return Reply::Applied;
+    while state.can_start_batch() {
+        let is_sharded = state.is_next_batch_sharded();
+        insert_batch(state, log_index, timestamp, engine_version);
+        if !is_sharded {
+            break;
+        }
+        abort_tasks(state, &state.header.shards.suspensions.keys().copied().collect());
     }
+    Reply::Applied
+}
+
+fn insert_batch(
+    state: &mut TaskState,
+    log_index: u64,
+    timestamp: TimestampMicros,
+    engine_version: u32,
+) {
     let first_task_uid = state.header.next_unbatched_task_uid;
     let required_version = state.replay_tasks[&first_task_uid].engine_version;
     let engine_version = required_version.unwrap_or(engine_version);
     let tasks = state.get_replay_tasks_from(first_task_uid).take(MAX_BATCH_TASK_COUNT as usize);
-    let task_count = tasks.take_while(|task| task.engine_version == required_version).count();
+    let tasks = tasks.take_while(|task| task.engine_version == required_version);
+    let (task_count, sharded) = if state.is_next_batch_sharded() {
+        let (sharded, task_shards) = select_tasks(state, tasks);
+        let task_count = task_shards.len();
+        for (uid, shards) in (first_task_uid..).zip(task_shards) {
+            state.replay_tasks.get_mut(&uid).expect("it was selected").shards = Some(shards);
+        }
+        (task_count, Some(Box::new(sharded)))
+    } else {
+        (tasks.take_while(|task| task.split.is_none()).count(), None)
+    };
     let last_task_uid = first_task_uid + task_count as u64 - 1;
     let uid = state.header.next_batch_uid;
     state.header.next_batch_uid += 1;
@@ -34,12 +90,19 @@ pub(super) fn start_batch(
     state.tasks.mark_batch_start(first_task_uid);
     state.replay_batches.insert(
         uid,
-        ReplayBatch { uid, first_task_uid, last_task_uid, engine_version, log_index, digest: None },
+        ReplayBatch {
+            uid,
+            first_task_uid,
+            last_task_uid,
+            engine_version,
+            log_index,
+            digest: None,
+            sharded,
+        },
     );
-    Reply::Applied
 }
 
-pub(super) fn finish_batches(state: &mut TaskState, entry: FinishBatch) -> Result<Reply, ApiError> {
+pub(super) fn finish_batches(state: &mut TaskState, entry: FinishBatch) -> Result<(), ApiError> {
     if entry.replay_revision != state.replay_revision() {
         let message = format!(
             "FinishBatch has replay_revision {}, expected {}.",
@@ -57,7 +120,7 @@ pub(super) fn finish_batches(state: &mut TaskState, entry: FinishBatch) -> Resul
         state.tasks.prune_tasks(entry.max_task_history, position.task_uid);
         state.tasks.archive_tasks(position.task_uid);
     }
-    Ok(Reply::Applied)
+    Ok(())
 }
 
 fn finish_batch(
@@ -65,12 +128,12 @@ fn finish_batch(
     result: BatchResult,
     timestamp: TimestampMicros,
 ) -> Result<(), ApiError> {
-    let BatchResult { position, outcomes } = result;
+    let position = result.position;
     let uid = state.next_unfinished_batch_uid();
     let Some(batch) = state.replay_batches.get_mut(&uid).filter(|batch| {
-        position.batch_uid == uid
-            && position.task_uid == batch.last_task_uid
-            && outcomes.len() as u64 == batch.last_task_uid - batch.first_task_uid + 1
+        batch.matches_result(&result)
+            && (batch.sharded.is_none()
+                || batch.get_decision().is_some_and(|it| it.result == result))
     }) else {
         let message = format!(
             "The result of batch {} does not match the next unfinished batch {uid}.",
@@ -82,20 +145,21 @@ fn finish_batch(
     let first_task_uid = batch.first_task_uid;
     let finished_at = Some(state.advance_timestamp(timestamp));
     let mut deleted_uids = Bitmap64::new();
-    for (task_uid, outcome) in (first_task_uid..).zip(outcomes) {
+    for (task_uid, outcome) in (first_task_uid..).zip(result.outcomes) {
         record_outcome(state, task_uid, outcome.error.is_some());
         // A batch that disaster recovery has reopened may have deleted tasks.
         state.tasks.update(task_uid, |task| {
             if let Some(patch) = &outcome.details_json {
                 task.merge_details(patch);
             }
-            let error = if state.replay_tasks[&task_uid].is_failed_by_operator {
+            let replay = &state.replay_tasks[&task_uid];
+            let error = if replay.is_failed_by_operator {
                 Some(ApiError::new(
                     ErrorCode::TaskFailedByOperator,
                     format!("An operator failed task {task_uid}."),
                 ))
             } else {
-                outcome.error
+                replay.unavailable_shard.map(build_shard_unavailable_error).or(outcome.error)
             };
             task.status = match (&error, task.canceled_by) {
                 (Some(_), _) => TaskStatus::Failed,
@@ -123,22 +187,27 @@ fn record_outcome(state: &mut TaskState, uid: TaskUid, has_failed: bool) {
     }
 }
 
-pub(super) fn fail_task(state: &mut TaskState, uid: TaskUid) -> Result<Reply, ApiError> {
+pub(super) fn fail_task(state: &mut TaskState, uid: TaskUid) -> Result<(), ApiError> {
     let task = state.get_task(uid).ok_or_else(|| {
         ApiError::new(ErrorCode::TaskNotFound, format!("Task `{uid}` not found."))
     })?;
     if state.header.operator_failed_task_uids.contains(&uid) {
-        return Ok(Reply::Applied);
+        return Ok(());
     }
+    let batch = task.batch_uid.and_then(|batch_uid| state.get_replay_batch(batch_uid));
     if !task.status.is_finished()
+        && batch.is_none_or(|batch| batch.get_decision().is_none())
         && let Some(replay) = state.replay_tasks.get_mut(&uid)
         && replay.operation.take().is_some()
     {
         replay.is_failed_by_operator = true;
         state.header.operator_failed_task_uids.push(uid);
-        return Ok(Reply::Applied);
+        withdraw_task(state, uid);
+        decide_batch_without_shards(state);
+        return Ok(());
     }
-    let message =
-        format!("Task `{uid}` cannot be failed: it is finished, is canceled or changes no index.");
+    let message = format!(
+        "Task `{uid}` cannot be failed: it is finished, decided or canceled, or changes no index."
+    );
     Err(ApiError::new(ErrorCode::BadRequest, message))
 }

@@ -2,6 +2,7 @@
 
 mod api_keys;
 mod batching;
+mod decisions;
 mod queries;
 mod recovery;
 mod registration;
@@ -13,13 +14,14 @@ use std::ops::Range;
 
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::{
-    AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
+    AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, Placement, TaskUid, TimestampMicros,
 };
 use rangemap::{RangeInclusiveSet, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use self::api_keys::update_api_key_once;
-use self::batching::{fail_task, finish_batches, start_batch};
+use self::batching::{fail_task, finish_batches, start_batch, start_sharded_batches};
+use self::decisions::{decide_batch, revise_task, suspend_shard};
 use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
 pub use self::splits::SHARDS_VERSION;
@@ -52,6 +54,8 @@ macro_rules! list_tables {
             (9, $($reference)+ $state.idempotency.generated_keys.chunks),
             (10, $($reference)+ $state.write_queue.entries),
             (11, $($reference)+ $state.write_queue.closed_ids),
+            (12, $($reference)+ $state.placements),
+            (13, $($reference)+ $state.idempotency.aborted_tasks),
         ];
         tables
     }};
@@ -108,6 +112,8 @@ pub struct TaskState {
     /// The uid that each of the latest key revisions changed. Not stored.
     pub(crate) changed_api_key_uids: VecDeque<String>,
     pub(crate) write_queue: WriteQueue,
+    /// By index uid.
+    pub(crate) placements: Table<String, Placement>,
     /// Derived from `replay_tasks`, like `retained_payload_bytes`.
     pub(crate) retained_payloads: BTreeMap<PayloadId, PayloadRef>,
     pub(crate) retained_payload_bytes: u64,
@@ -121,13 +127,33 @@ impl TaskState {
             Command::StartBatch { timestamp, engine_version } => {
                 Ok(start_batch(self, position.index, timestamp, engine_version))
             }
-            Command::FinishBatch(entry) => finish_batches(self, entry),
+            Command::ReviseTask(entry) => Ok(revise_task(self, entry)),
+            Command::DecideBatch(entry) => {
+                let timestamp = entry.timestamp;
+                decide_batch(self, *entry)
+                    .map(|()| start_sharded_batches(self, position.index, timestamp))
+            }
+            Command::SuspendShard { shard, timestamp } => {
+                suspend_shard(self, shard);
+                Ok(start_sharded_batches(self, position.index, timestamp))
+            }
+            Command::ResumeShard { shard } => {
+                self.header.shards.suspensions.remove(&shard);
+                Ok(Reply::Applied)
+            }
+            Command::FinishBatch(entry) => {
+                let timestamp = entry.timestamp;
+                finish_batches(self, entry)
+                    .map(|()| start_sharded_batches(self, position.index, timestamp))
+            }
             Command::UpdateRetention(update) => Ok(update_retention(self, update)),
             Command::PrepareMembership { voters } => {
                 set_voters(self, self.header.voter_sets.clone(), voters);
                 Ok(Reply::Applied)
             }
-            Command::FailTask { task_uid } => fail_task(self, task_uid),
+            Command::FailTask { task_uid } => {
+                fail_task(self, task_uid).map(|()| start_sharded_batches(self, position.index, 0))
+            }
             Command::UpdateApiKey {
                 request_id,
                 timestamp,

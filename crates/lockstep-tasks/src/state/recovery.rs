@@ -22,8 +22,15 @@ fn derive_summary(replay: &ReplayTask, record: Option<&Task>) -> Option<TaskSumm
         }
         (None, None) => return None,
     };
-    let (uid, enqueued_at) = (replay.uid, replay.enqueued_at);
-    Some(TaskSummary { uid, index_uid: index_uid.map(Into::into), task_type, enqueued_at })
+    let (uid, enqueued_at, needs_decision) =
+        (replay.uid, replay.enqueued_at, replay.shards.is_some());
+    Some(TaskSummary {
+        uid,
+        index_uid: index_uid.map(Into::into),
+        task_type,
+        enqueued_at,
+        needs_decision,
+    })
 }
 
 impl TaskState {
@@ -77,9 +84,10 @@ impl TaskState {
         engine_version: u32,
     ) {
         let log_index = self.get_last_referenced_position().index;
-        while self.has_unbatched_tasks() {
+        while self.can_start_batch() {
             start_batch(self, log_index, timestamp, engine_version);
         }
+        assert!(!self.has_unbatched_tasks(), "unbatched tasks wait for the decision of a batch");
         let header = &mut self.header;
         assert!(next_task_uid > header.next_task_uid, "task uids never decrease");
         let adjacent_gap = header.skipped_task_uids.pop_if(|gap| gap.end == header.next_task_uid);
@@ -199,6 +207,7 @@ impl TaskState {
                 engine_version,
                 log_index,
                 digest,
+                sharded: None,
             };
             self.replay_batches.insert(uid, batch);
             first_task_uid += task_count;

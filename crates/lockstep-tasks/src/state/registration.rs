@@ -78,6 +78,13 @@ pub(super) fn register_task(
     if let Some(shards) = &record.requested_shards {
         check_requested_shards(state, shards)?;
     }
+    if let TaskOperation::Index(operation) = &record.operation {
+        // A delayed copy of the request must not register it after the shard has resumed.
+        (state.check_shards_are_available(operation, record.requested_shards.as_ref()))
+            .inspect_err(|_| {
+                record.request_id.iter().for_each(|id| state.write_queue.close_id(*id))
+            })?;
+    }
 
     let uid = state.header.next_task_uid;
     state.header.next_task_uid += 1;
@@ -104,7 +111,14 @@ pub(super) fn register_task(
         }
     };
     let index_uid = operation.as_ref().and_then(|operation| operation.index_uid());
-    let summary = TaskSummary { uid, index_uid: index_uid.map(Into::into), task_type, enqueued_at };
+    let needs_decision = state.uses_decisions();
+    let summary = TaskSummary {
+        uid,
+        index_uid: index_uid.map(Into::into),
+        task_type,
+        enqueued_at,
+        needs_decision,
+    };
     let mut task = Task {
         uid,
         batch_uid: None,
@@ -140,6 +154,9 @@ pub(super) fn register_task(
             deleted_task_uids,
             split,
             requested_shards: record.requested_shards,
+            shards: None,
+            unavailable_shard: None,
+            request_id: record.request_id.filter(|_| needs_decision).map(Box::new),
             engine_version: record.engine_version,
             original_enqueued_at: record.original_enqueued_at,
             arrival,

@@ -131,7 +131,7 @@ pub(super) fn begin_split(
 
 impl TaskState {
     /// Adds the shard of the pending split, which the batch `batch_uid` has decided.
-    pub fn complete_split(&mut self, batch_uid: BatchUid) {
+    pub(super) fn complete_split(&mut self, batch_uid: BatchUid) {
         let layout = &mut self.header.layout;
         let Some(split) = layout.pending_split.take() else { return };
         layout.origins.insert(split.target, ShardOrigin { parent: split.source, batch_uid });
@@ -139,7 +139,7 @@ impl TaskState {
     }
 
     /// Ends the pending split without an effect.
-    pub fn abort_split(&mut self) {
+    pub(super) fn abort_split(&mut self) {
         self.header.layout.pending_split = None;
     }
 }
