@@ -15,7 +15,7 @@ const MAX_OBSERVATION_COUNT: usize = 64;
 const STALENESS_BOUND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `stale` and `stalenessMs` fields of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Freshness {
     pub stale: bool,
     pub staleness_ms: u64,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lockstep_runtime::{Lane, Request};
-use lockstep_types::NodeId;
+use lockstep_types::{AppliedPosition, NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::MinTask;
-use super::long_reads::{Decline, PollProgress, ReadReply};
+use super::long_reads::{Decline, OlderVersion, PollProgress, ReadReply};
 use crate::replica::{ReplicaContext, ReplicaState};
 
 /// How long a target's next reply is awaited, beyond `minTaskTimeoutMs`.
@@ -39,6 +39,18 @@ pub(super) enum Requirement {
     FreshAndIdle,
     /// A stale answer will do if it has at least this many tasks.
     MinTaskCount(u64),
+    Shard(ShardTerms),
+}
+
+/// A shard's part of a read, which the receiver computes at exactly `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardTerms {
+    pub shard: ShardId,
+    pub position: AppliedPosition,
+    /// An older version is of use only if it has this many tasks.
+    pub(super) min_task_count: u64,
+    /// Whether the answer is stale in any case, so that the version is not worth a wait.
+    pub(super) is_stale: bool,
 }
 
 /// The conditions under which the receiver may answer a forwarded read.
@@ -46,6 +58,15 @@ pub(super) enum Requirement {
 pub struct ForwardTerms {
     pub(super) requirement: Requirement,
     pub(super) min_task: Option<MinTask>,
+}
+
+impl ForwardTerms {
+    pub fn get_shard_terms(&self) -> Option<ShardTerms> {
+        match self.requirement {
+            Requirement::Shard(terms) => Some(terms),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +100,12 @@ pub(super) struct Forwarder {
 impl Forwarder {
     pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Self {
         Self { context, state, cluster_runtime: Handle::current(), statistics: Mutex::default() }
+    }
+
+    pub fn with_new_statistics(&self) -> Self {
+        let (context, state) = (self.context.clone(), self.state.clone());
+        let cluster_runtime = self.cluster_runtime.clone();
+        Self { context, state, cluster_runtime, statistics: Mutex::default() }
     }
 
     /// Removes the targets that were recently slow, failed or declined.
@@ -140,6 +167,7 @@ pub(super) struct Attempts<'a> {
     pub unreachable_targets: BTreeSet<NodeId>,
     pub unsuitable_targets: BTreeSet<NodeId>,
     pub failed_targets: BTreeSet<NodeId>,
+    pub older_versions: Vec<OlderVersion>,
 }
 
 impl<'a> Attempts<'a> {
@@ -157,6 +185,7 @@ impl<'a> Attempts<'a> {
             unreachable_targets: BTreeSet::new(),
             unsuitable_targets: BTreeSet::new(),
             failed_targets: BTreeSet::new(),
+            older_versions: Vec::new(),
         }
     }
 
@@ -252,6 +281,13 @@ impl<'a> Attempts<'a> {
             Some(Err(Decline::StaleOnly)) => {
                 self.is_any_stale_only = true;
                 self.unsuitable_targets.remove(&target);
+            }
+            Some(Err(Decline::Behind(version))) => {
+                self.older_versions.push(version);
+                // A member that keeps its lease is behind by milliseconds.
+                if !version.freshness.stale {
+                    return None;
+                }
             }
             Some(Err(Decline::Failed)) => _ = self.failed_targets.insert(target),
             Some(Err(Decline::Unsuitable)) => _ = self.unsuitable_targets.insert(target),

@@ -12,9 +12,12 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lockstep_runtime::{Lane, Request};
+use lockstep_types::AppliedPosition;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::lease::Freshness;
 
 /// The longest wait of a request for an answer, beyond `minTaskTimeoutMs`.
 const POLL_DURATION: Duration = Duration::from_millis(250);
@@ -32,6 +35,15 @@ pub enum Decline {
     Failed,
     /// The node has a lease, but gives no fresh answer until it has applied an unfinished task.
     StaleOnly,
+    /// The member of a shard lacks the version of the read.
+    Behind(OlderVersion),
+}
+
+/// The newest version of a shard's member, and its freshness by that member's lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OlderVersion {
+    pub position: AppliedPosition,
+    pub freshness: Freshness,
 }
 
 type ReadResult = Result<Bytes, Decline>;

@@ -7,6 +7,8 @@
 //! | Knows of a lease holder | Is forwarded, once. If no holder answers it is refused |
 //! | Knows of a peer that is ahead | Is forwarded, and answered here if the peer declines |
 //! | Has asked its peers, and knows of neither | Is answered here with `stale: true` |
+//!
+//! A node that answers a read asks other shards for their parts with [`ReadCoordinator::call_shard`].
 
 mod coordinator;
 mod forwarding;
@@ -18,12 +20,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use coordinator::{ReadCoordinator, build_unavailable_error};
-pub use forwarding::ForwardTerms;
+pub use coordinator::{ReadCoordinator, ReadVersion, ShardFailure, build_unavailable_error};
+pub use forwarding::{ForwardTerms, ShardTerms};
 use futures::future::BoxFuture;
 pub use gate::{ReadGate, VersionCheck};
 use lockstep_types::{ApiError, EngineError, TaskUid};
-pub use long_reads::Decline;
+pub use long_reads::{Decline, OlderVersion};
 pub(crate) use peers::PeerMonitor;
 use serde::{Deserialize, Serialize};
 

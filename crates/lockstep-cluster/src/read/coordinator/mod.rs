@@ -1,15 +1,18 @@
 //! The entry points of reads, and their answer on a node with a usable lease.
 
 mod route;
+mod shard_call;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId};
+use lockstep_types::{ApiError, EngineError, ErrorCode, NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::route::Route;
+pub use self::shard_call::{ReadVersion, ShardFailure};
 use super::forwarding::{
     Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
 };
@@ -54,6 +57,7 @@ pub struct ReadCoordinator {
     peers: Arc<PeerMonitor>,
     scrubber: Arc<Scrubber>,
     forwarder: Forwarder,
+    shard_forwarders: Mutex<BTreeMap<ShardId, Arc<Forwarder>>>,
     long_reads: Arc<LongReads>,
     handler: Mutex<Option<ReadHandler>>,
 }
@@ -77,6 +81,7 @@ impl ReadCoordinator {
             peers,
             scrubber,
             forwarder,
+            shard_forwarders: Mutex::default(),
             long_reads,
             handler,
         });
@@ -179,9 +184,19 @@ impl ReadCoordinator {
         let Some(handler) = self.handler.lock().clone() else {
             return ReadReply::Complete(Err(Decline::Unsuitable));
         };
+        if let Some(terms) = read.terms.get_shard_terms()
+            && let Err(decline) = self.wait_for_shard_version(terms).await
+        {
+            return ReadReply::Complete(Err(decline));
+        }
         let task_wait = read.terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
         let generate_id = || self.context.runtime.random.generate_u64();
         self.long_reads.start_read(handler(read.request, read.terms), task_wait, generate_id).await
+    }
+
+    /// Records that a shard's part of a read has failed on this node.
+    pub fn report_failed_read(&self, error: &EngineError) {
+        self.scrubber.report_failed_read(error);
     }
 
     fn create_gate(&self, min_task: Option<MinTask>) -> ReadGate<'_> {
@@ -202,7 +217,7 @@ impl ReadCoordinator {
     ) -> LocalOutcome<E::Response> {
         let outcome = executor.execute_locally(gate).await;
         if let LocalOutcome::Failed(error) = &outcome {
-            self.scrubber.report_failed_read(error);
+            self.report_failed_read(error);
         }
         outcome
     }

@@ -17,7 +17,7 @@ use crate::read::{LocalOutcome, ReadExecutor, ReadGate};
 use crate::replica::count_tasks;
 
 /// A read that has failed on this many nodes would probably fail on all.
-const MAX_FAILURE_COUNT: usize = 2;
+pub(super) const MAX_FAILURE_COUNT: usize = 2;
 
 /// Each step returns `Ok(None)` if the read has to go on.
 type StepResult<E> = Result<Option<<E as ReadExecutor>::Response>, ApiError>;

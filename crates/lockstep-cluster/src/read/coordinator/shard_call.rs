@@ -1,0 +1,169 @@
+//! The part of a read that the members of one shard compute, at the version of the receiving node.
+//!
+//! That node has checked its own lease, so a member needs none. A member that lacks the version
+//! offers its newest one instead, which is fresh if the member's own lease is usable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_types::{ApiError, AppliedPosition, ErrorCode, ShardId};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{RECHECK_INTERVAL, ReadCoordinator, build_failure_error};
+use crate::lease::Freshness;
+use crate::read::ReadGate;
+use crate::read::forwarding::{Attempts, ForwardTerms, Forwarder, MAX_FORWARD_DURATION};
+use crate::read::forwarding::{Requirement, ShardTerms};
+use crate::read::long_reads::{Decline, OlderVersion};
+use crate::replica::count_tasks;
+
+/// How long a member waits for the version before it offers a fresh older one. Starting again costs
+/// every shard of the read its work.
+const BRIEF_VERSION_WAIT: Duration = Duration::from_millis(2);
+/// How long a member waits for the version if it has no such offer.
+const LONG_VERSION_WAIT: Duration = Duration::from_millis(100);
+/// How long a fresh read waits for a shard whose members are all behind, beyond `minTaskTimeoutMs`.
+const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
+
+/// The version at which a read runs on all of its shards.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadVersion {
+    pub position: AppliedPosition,
+    pub freshness: Freshness,
+    /// The oldest batch to which the receiving node can return.
+    pub oldest_batch_uid: u64,
+    /// Whether the client accepts `stale: true`.
+    pub allows_stale: bool,
+}
+
+#[derive(Debug)]
+pub enum ShardFailure {
+    /// The read has to start again at this version.
+    Behind(OlderVersion),
+    Refused(ApiError),
+}
+
+impl ReadCoordinator {
+    /// Sends `request` to a member of `shard`, and to another if that one is slow or declines.
+    pub async fn call_shard(
+        &self,
+        gate: &ReadGate<'_>,
+        version: ReadVersion,
+        shard: ShardId,
+        request: Bytes,
+    ) -> Result<Bytes, ShardFailure> {
+        let required_count = gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
+        let terms = ShardTerms {
+            shard,
+            position: version.position,
+            min_task_count: required_count.max(gate.min_task_count),
+            is_stale: version.freshness.stale,
+        };
+        let is_usable = |offer: &&OlderVersion| {
+            offer.position.batch_uid >= version.oldest_batch_uid
+                && offer.position.task_uid + 1 >= terms.min_task_count
+        };
+        let allows_stale = version.allows_stale && !self.context.config.refuses_stale_reads;
+        let forward_terms = ForwardTerms { requirement: Requirement::Shard(terms), min_task: None };
+        let forwarder = self.get_shard_forwarder(shard);
+        let mut attempts = Attempts::new(&forwarder, request);
+        let started_at = Instant::now();
+        let lag_deadline = started_at + gate.get_remaining_timeout().max(MAX_LAG_WAIT);
+        let mut round_started_at = started_at;
+        let mut members =
+            Vec::from_iter(self.context.consensus.read_state(|it| it.list_shard_node_ids(shard)));
+        members.retain(|id| *id != self.context.consensus.get_view().node_id);
+        loop {
+            let offers = || attempts.older_versions.iter().filter(is_usable);
+            if let Some(offer) = offers().find(|offer| !offer.freshness.stale) {
+                return Err(ShardFailure::Behind(*offer));
+            }
+            let stale_offer = offers().max_by_key(|offer| offer.position.batch_uid).copied();
+            let stale_offer = stale_offer.filter(|_| allows_stale);
+            let now = Instant::now();
+            let is_lag_overdue = now >= lag_deadline || terms.is_stale;
+            if let Some(offer) = stale_offer.filter(|_| now >= lag_deadline) {
+                return Err(ShardFailure::Behind(offer));
+            }
+            if attempts.failed_targets.len() >= super::route::MAX_FAILURE_COUNT {
+                return Err(ShardFailure::Refused(build_failure_error(None)));
+            }
+            if !attempts.start_due_attempt(&members, forward_terms) {
+                let is_any_behind = !attempts.older_versions.is_empty();
+                match stale_offer {
+                    Some(offer) if is_lag_overdue => return Err(ShardFailure::Behind(offer)),
+                    _ if !is_any_behind || now >= lag_deadline => break,
+                    _ => {}
+                }
+                sleep_until(round_started_at + RECHECK_INTERVAL).await;
+                round_started_at = Instant::now();
+                attempts.forget_ended_attempts();
+                continue;
+            }
+            let last_reply_at = attempts.progress.get_last_reply_time().unwrap_or(round_started_at);
+            let deadline = match stale_offer {
+                Some(_) => lag_deadline,
+                None => last_reply_at.max(round_started_at) + MAX_FORWARD_DURATION,
+            };
+            if now >= deadline {
+                break;
+            }
+            if let Ok(Some(reply)) = timeout_at(deadline, attempts.wait_for_event()).await {
+                return Ok(reply);
+            }
+        }
+        Err(ShardFailure::Refused(build_shard_error(gate, terms, &attempts)))
+    }
+
+    /// Each shard has its own turn order, hedge budget and avoided members.
+    fn get_shard_forwarder(&self, shard: ShardId) -> Arc<Forwarder> {
+        let create_forwarder = || Arc::new(self.forwarder.with_new_statistics());
+        self.shard_forwarders.lock().entry(shard).or_insert_with(create_forwarder).clone()
+    }
+
+    /// Returns once this member has published the version of `terms`, or declines.
+    pub(super) async fn wait_for_shard_version(&self, terms: ShardTerms) -> Result<(), Decline> {
+        let task_uid = terms.position.task_uid;
+        let find_offer = || {
+            let position = self.state.get_position()?;
+            let freshness = self.leases.get_freshness(Some(&position))?;
+            Some(OlderVersion { position, freshness })
+        };
+        if !self.state.wait_for_task(task_uid, BRIEF_VERSION_WAIT).await {
+            let has_fresh_offer = find_offer().is_some_and(|offer| {
+                !offer.freshness.stale && count_tasks(Some(offer.position)) >= terms.min_task_count
+            });
+            if !has_fresh_offer && !terms.is_stale {
+                self.state.wait_for_task(task_uid, LONG_VERSION_WAIT).await;
+            }
+        }
+        match find_offer() {
+            Some(offer) if offer.position.task_uid >= task_uid => Ok(()),
+            Some(offer) => Err(Decline::Behind(offer)),
+            None => Err(Decline::Unsuitable),
+        }
+    }
+}
+
+fn build_shard_error(gate: &ReadGate, terms: ShardTerms, attempts: &Attempts) -> ApiError {
+    let shard = terms.shard;
+    let newest_task_uid = attempts.older_versions.iter().map(|it| it.position.task_uid).max();
+    let (code, cause) = match (newest_task_uid, gate.min_task) {
+        _ if attempts.is_any_overloaded => {
+            (ErrorCode::TooManySearchRequests, "its members are overloaded".to_owned())
+        }
+        (Some(applied), Some((uid, _))) if applied < uid => (
+            ErrorCode::MinTaskNotApplied,
+            format!("it has not applied task {uid} (`minTaskUid`) within `minTaskTimeoutMs`"),
+        ),
+        (Some(applied), _) => {
+            (ErrorCode::ReplicaUnavailable, format!("it has only applied tasks up to {applied}"))
+        }
+        (None, _) => (
+            ErrorCode::ReplicaUnavailable,
+            format!("no member answers with the state after task {}", terms.position.task_uid),
+        ),
+    };
+    ApiError::new(code, format!("The read needs shard {shard}, and {cause}."))
+}
