@@ -78,7 +78,7 @@ The floors are estimates for the present formats. They give 6.5 core-seconds for
 
 A task of 70 prices shares an id with a feed that covers 5% of its index 97% of the time, so learning the feed's ids sooner would release almost none. The wait is the preparation.
 
-A preparation has since left the idle class ([bug-feed-waits-for-idle-cpu.md](bug-feed-waits-for-idle-cpu.md)), which replaces the second and third verdicts.
+A preparation has since left the idle class ([bugs/feed-waits-for-idle-cpu.md](bugs/feed-waits-for-idle-cpu.md)), which replaces the second and third verdicts.
 
 | Option | Verdict |
 | --- | --- |

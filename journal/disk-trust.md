@@ -95,4 +95,4 @@ A log id is only a term and an index, so two histories can hold different entrie
 The log used redb's two-phase commit, so that a corrupt last commit could not be dropped silently.
 That is now an old image like any other, so the log commits in one phase: 0.45 ms against 0.54 ms at
 the median in [log-store.md](log-store.md). The task store keeps two phases, because the log is purged
-through its last commit. [A later fix](bug-corrupt-log-drops-its-last-commit.md) added a second commit.
+through its last commit. [A later fix](bugs/corrupt-log-drops-its-last-commit.md) added a second commit.

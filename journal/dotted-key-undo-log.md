@@ -16,10 +16,10 @@ A late array also fails if a newer dotted key would then lead through it, unless
 
 **Not built.** Replaying forward from a copy of the last whole object is simpler, but a price list with `product.price` would then store every `product` twice.
 
-**Mistakes that the models found.** The keys that an array removes must be restored by its undo. A dropped write must hand its old kind to the next one, unless only one of them was nested. Leaving the kept keys of cluster version 2 out of the replay reordered the writes below them; they are now replayed, and only exempt from removal. A replaced object is always logged, since its key may stand beside an object with the same path. A flag for each field missed an object that cluster version 2 had already replaced with `null`. The check of gaps missed [a path that is stored twice](bug-late-key-below-duplicate-path.md).
+**Mistakes that the models found.** The keys that an array removes must be restored by its undo. A dropped write must hand its old kind to the next one, unless only one of them was nested. Leaving the kept keys of cluster version 2 out of the replay reordered the writes below them; they are now replayed, and only exempt from removal. A replaced object is always logged, since its key may stand beside an object with the same path. A flag for each field missed an object that cluster version 2 had already replaced with `null`. The check of gaps missed [a path that is stored twice](bugs/late-key-below-duplicate-path.md).
 
 **Limits.** About one in 3,000 seeds of the upgrade model fails beyond seed 14,000, with three levels of keys: an older write adds the object that absorbs a newer key in version order, or a repeated row leads through an array, as it would without versions.
 
 **Tests.** `dotted_keys/seeded.rs` compares three levels of keys and eleven values with an index without versions: shuffled, with equal versions, with filters, and in one payload. It leaves out a write after which version order itself leads through an array. A fifth model begins in cluster version 2. `the_history_of_frequently_updated_keys_does_not_grow` bounds the log.
 
-**Cost.** A dotted key that is updated repeatedly has three entries instead of one, and at most six. Only the last has its value. A `PUT` that changes an array of objects lists the paths of both arrays. [Wide lists](bug-wide-price-list-history-size.md) and [late rows](bug-late-rows-replay-siblings.md) were measured later. The unreleased stamp format of cluster version 3 changes.
+**Cost.** A dotted key that is updated repeatedly has three entries instead of one, and at most six. Only the last has its value. A `PUT` that changes an array of objects lists the paths of both arrays. [Wide lists](bugs/wide-price-list-history-size.md) and [late rows](bugs/late-rows-replay-siblings.md) were measured later. The unreleased stamp format of cluster version 3 changes.

@@ -153,7 +153,7 @@ intervals of both full runs, and the leader stayed beside the lossy follower in 
 
 The second row shows that the delay comes from the writes that arrive through the slow node. The likely
 cause, which was not traced: such a write holds its position while the leader waits for its payload or
-its confirmation, and conflicting writes wait behind it. [That was fixed later](bug-slow-node-delays-writes.md).
+its confirmation, and conflicting writes wait behind it. [That was fixed later](bugs/slow-node-delays-writes.md).
 
 A review of the code found three faults that no recording had shown.
 

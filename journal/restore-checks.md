@@ -8,9 +8,9 @@ Five faults of `backup` and `restore` had one form: the command lacked a fact, a
 | --- | --- | --- |
 | Whether `s3://bucket` is a directory | It is | A local directory `s3:`, and exit status 0 |
 | Revocations after the backup | None | A revoked admin key worked again |
-| [Members that joined after it](bug-recovery-on-joined-node.md) | New names mean a separate copy | Two clusters |
-| [Whether a fork lost a deleted task](bug-backup-accepts-fork-of-version-2.md) | It did not | Two histories in one directory |
-| [The end of a damaged backup](bug-second-restore-reuses-task-uids.md) | `--until-task` | Reused task uids |
+| [Members that joined after it](bugs/recovery-on-joined-node.md) | New names mean a separate copy | Two clusters |
+| [Whether a fork lost a deleted task](bugs/backup-accepts-fork-of-version-2.md) | It did not | Two histories in one directory |
+| [The end of a damaged backup](bugs/second-restore-reuses-task-uids.md) | `--until-task` | Reused task uids |
 
 ## Decision
 
@@ -26,7 +26,7 @@ A command refuses what has two readings and names the flag for each. What no fla
 
 ## A corrupt archive file
 
-[One flipped bit](bug-corrupt-last-archive-file.md) in the last archive file failed every later backup. The plan was to
+[One flipped bit](bugs/corrupt-last-archive-file.md) in the last archive file failed every later backup. The plan was to
 skip files that a generation covers, but a corrupt file does not show where it ends.
 
 | Option | Verdict |

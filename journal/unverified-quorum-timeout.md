@@ -3,7 +3,7 @@
 ## Problem
 
 After 10 s without a strict quorum, a majority plus one of rebooted voters elected a leader. With two of five
-disks restored from images and a third voter unreachable, that [lost acknowledged tasks](bug-two-old-images.md)
+disks restored from images and a third voter unreachable, that [lost acknowledged tasks](bugs/two-old-images.md)
 under default settings. The proof there shows that a protocol keeps either durability or unattended progress.
 
 ## Options
@@ -30,7 +30,7 @@ replaced id grants nothing. This took 25 lines.
 
 ## Images of a former membership
 
-These [still elect a leader](bug-images-of-two-voters.md), and the plan was to assert only that the fork is reported.
+These [still elect a leader](bugs/images-of-two-voters.md), and the plan was to assert only that the fork is reported.
 That assumed that it was. It was not, for two reasons.
 
 1. A later voter that returned alone asked the new leader for admission, and was told that it had been removed and
