@@ -104,5 +104,17 @@ A comparison with release 0.3.0 on invented catalogs, and on 14,500 typed querie
 CPU time with these changes, relative to the build without them, in four runs of both on the same two cores: 0.96-1.06 for
 loading 170,000 parts, 0.98-1.02 for typed queries, and 1.00-1.04 for those that end like `C10K12`.
 
-**Open.** `v1.1` ties `v1.1` with `v1.10`, because they have one term. Storing the spelling as the word would make phrases
-compare spellings, and cost each code a further lookup.
+## A number's own spelling ranks first
+
+**Problem.** `v1.1` tied `v1.1` with `v1.10`, because they had one term. So did `3` with `3.0`, and `0.5` with `.5`.
+
+**Rule.** Equal numbers match each other, and under `exactness` the query's spelling precedes the others.
+
+| Option | Verdict |
+| --- | --- |
+| A second posting for the spelling of every number | Rejected: it doubles the postings of all integers, of which few have another spelling |
+| Subtracting the documents with another spelling during the search | Rejected: it decodes the lists of `2` wherever `2.0` occurs, and misranks a document with both |
+| The spelling as the word | Rejected: a phrase would look up ten spellings of each number |
+| **A decimal whose spelling is not its term gets that term with a suffix** | Chosen. No posting is added, except one key for such a decimal in a code. A number of up to six digits costs one more lookup, and a word of a phrase may have two terms |
+
+The key of a whole title now has each spelling, or the title `v1.10` would still equal the query `v1.1`.

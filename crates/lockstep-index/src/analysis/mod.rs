@@ -38,7 +38,7 @@ pub use codes::{
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};
 pub use markup::read_entity;
-pub use numbers::trim_decimal_zeros;
+pub use numbers::{RESPELLED_SUFFIX, has_other_spellings, trim_decimal_zeros};
 pub use synonyms::{Phrase, SynonymMap};
 pub use terms::{
     Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants,

@@ -8,6 +8,10 @@ const MAX_COMMA_DECIMAL_DIGITS: usize = 2;
 /// Other quotients, such as `225/45`, are two numbers.
 const DENOMINATORS: [&[u8]; 7] = [b"2", b"3", b"4", b"8", b"16", b"32", b"64"];
 
+/// Follows the term of a decimal whose spelling differs from that term, such as `1.10` or `.5`. The term
+/// alone therefore has only the documents with its own spelling, which rank first.
+pub const RESPELLED_SUFFIX: &str = "\u{2}";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum NumberForm {
     Integer,
@@ -74,6 +78,15 @@ pub fn trim_decimal_zeros(number: &str) -> &str {
         true => number.trim_end_matches('0').trim_end_matches('.'),
         false => number,
     }
+}
+
+/// Whether some decimal has the term `term` and another spelling, as `1.10` has for `1.1`.
+#[inline]
+pub fn has_other_spellings(term: &str) -> bool {
+    let integer_length = skip_digits(term.as_bytes(), 0);
+    (1..=MAX_INTEGER_DIGITS).contains(&integer_length)
+        && (integer_length == 1 || !term.starts_with('0'))
+        && term.as_bytes().get(integer_length).is_none_or(|&next| next == b'.')
 }
 
 /// Whether `before`, the text before a fraction, ends with the whole part of a mixed number, as in

@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 use super::codes::{CODE_END, encode_hash, is_code_token, may_be_text, visit_code_terms};
 use super::language::push_inflection_free;
 use super::markup::decode_entities;
+use super::numbers::RESPELLED_SUFFIX;
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
 
 pub(crate) const PAIR_SEPARATOR: char = ' ';
@@ -107,7 +108,8 @@ pub fn write_code_pair_key(letters: &str, number: &str, key: &mut String) {
 
 impl TokenList {
     /// If token `index` has a few letters and a number follows it, calls `visit` with their keys: that
-    /// of the number, and for a mixed number that of its whole number and a hyphen.
+    /// of the number's spelling, for a respelled decimal that of its term and [`RESPELLED_SUFFIX`], and
+    /// for a mixed number that of its whole number and a hyphen.
     #[inline]
     pub fn visit_code_pair_keys(
         &self,
@@ -123,8 +125,13 @@ impl TokenList {
         {
             let whole_number =
                 split_mixed_number(number).map(|(whole, _)| &number.text[..=whole.len()]);
-            for number in [number.term].into_iter().chain(whole_number) {
+            for number in [number.text].into_iter().chain(whole_number) {
                 write_code_pair_key(letters.text, number, key);
+                visit(key);
+            }
+            if number.is_respelled() {
+                write_code_pair_key(letters.text, number.term, key);
+                key.push_str(RESPELLED_SUFFIX);
                 visit(key);
             }
         }
@@ -208,7 +215,7 @@ pub fn visit_variants(
             }
         }
         TokenKind::Number => {
-            if token.text != token.term {
+            if token.is_respelled() {
                 visit(token.text, 1);
             }
             // The digits of `.030` spell no other size, unlike those of `.5`.
@@ -274,7 +281,11 @@ pub(crate) fn visit_terms(
             }
             continue;
         }
-        if token.kind != TokenKind::StopWord {
+        if token.kind == TokenKind::Number && token.is_respelled() {
+            key.clear();
+            key.extend([token.term, RESPELLED_SUFFIX]);
+            visit(Namespace::Words, key, position);
+        } else if token.kind != TokenKind::StopWord {
             visit(Namespace::Words, token.term, position);
         }
         if token.kind == TokenKind::Number || !languages.is_empty() {
@@ -297,7 +308,7 @@ pub(crate) fn visit_terms(
     }
     if kind == ValueKind::Title && !tokens.is_empty() {
         key.clear();
-        write_title_key(tokens.iter().map(|token| token.term), key);
+        write_title_key(tokens.iter().map(|token| token.text), key);
         visit(Namespace::Titles, key, 0);
     }
     if kind != ValueKind::Scalar {

@@ -39,6 +39,14 @@ pub struct Token<'a> {
     pub end: usize,
 }
 
+impl Token<'_> {
+    /// Whether the token is a decimal whose `text` differs from its `term`.
+    #[inline]
+    pub fn is_respelled(&self) -> bool {
+        self.text != self.term
+    }
+}
+
 #[derive(Clone, Copy)]
 struct StoredToken {
     kind: TokenKind,

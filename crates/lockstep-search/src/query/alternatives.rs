@@ -4,9 +4,9 @@ use compact_str::CompactString;
 use itertools::Itertools;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
-    Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
-    is_minor_word, list_plural_forms, normalize_text, write_code_pair_key, write_pair_key,
-    write_title_key,
+    Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, RESPELLED_SUFFIX,
+    SynonymMap, TokenKind, has_other_spellings, is_minor_word, list_plural_forms, normalize_text,
+    write_code_pair_key, write_pair_key, write_title_key,
 };
 
 use super::MatchKind::*;
@@ -167,7 +167,7 @@ impl Builder<'_> {
         // `3.0` equals `3`, but its own spelling ranks first.
         let spelling = self.text.get_word(term.first_token);
         let kind = if spelling == number { Verbatim } else { Equivalent };
-        query.add_term(coverage, (kind, Scope::All), Namespace::Words, number, false);
+        query.add_equal_words(coverage, (kind, Equivalent, Scope::All), number);
         if spelling != number {
             query.add_term(coverage, (Verbatim, Scope::All), Namespace::Variants, spelling, false);
         }
@@ -196,17 +196,23 @@ impl Builder<'_> {
     fn add_code(&mut self, index: usize) {
         let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
         let (text, mut key) = (self.text, String::new());
-        write_code_pair_key(
-            text.get_word(term.first_token),
-            text.get_term(term.last_token),
-            &mut key,
-        );
+        let (spelling, number) = (text.get_word(term.last_token), text.get_term(term.last_token));
         self.query.number_terms |= coverage.terms;
-        self.query.add_term(coverage, (Verbatim, Scope::All), Namespace::Pairs, &key, false);
+        let mut add_key = |kind, number, suffix| {
+            write_code_pair_key(text.get_word(term.first_token), number, &mut key);
+            key.push_str(suffix);
+            self.query.add_term(coverage, (kind, Scope::All), Namespace::Pairs, &key, false);
+        };
+        add_key(Verbatim, spelling, "");
+        if spelling != number {
+            add_key(Equivalent, number, "");
+        }
+        if has_other_spellings(number) {
+            add_key(Equivalent, number, RESPELLED_SUFFIX);
+        }
         // `G1` also matches `G 1-1/2`, which ranks after it.
-        if text.get_word(term.last_token).len() <= 2 && is_integer(text.get_word(term.last_token)) {
-            let key = CompactString::new(&key) + "-";
-            self.query.add_term(coverage, (Equivalent, Scope::All), Namespace::Pairs, key, false);
+        if spelling.len() <= 2 && is_integer(spelling) {
+            add_key(Equivalent, number, "-");
         }
         let is_before_number = (text.terms.get(index + 1))
             .is_some_and(|it| it.kind == TermKind::Number && it.first_token == term.last_token + 1);
@@ -277,7 +283,11 @@ impl Builder<'_> {
                 let (coverage, class) =
                     (Coverage::from_span(first, last), (OneTypo, Scope::TypoTolerant));
                 let is_prefix = term.is_prefix && term.kind == TermKind::Word;
-                self.query.add_term(coverage, class, Namespace::Words, joined.clone(), is_prefix);
+                if is_prefix {
+                    self.query.add_term(coverage, class, Namespace::Words, joined.clone(), true);
+                } else {
+                    self.query.add_equal_words(coverage, (OneTypo, OneTypo, class.1), &joined);
+                }
                 for singular in list_plural_forms(&joined).filter(|form| form.len() < joined.len())
                 {
                     self.query.add_term(coverage, class, Namespace::Words, singular, false);
@@ -362,7 +372,7 @@ impl Builder<'_> {
             let tokens =
                 text.tokens.iter().enumerate().filter(|(index, _)| !text.is_negated(*index));
             let mut key = String::with_capacity(text.text.len() + 8);
-            write_title_key(tokens.map(|(_, token)| token.term), &mut key);
+            write_title_key(tokens.map(|(_, token)| token.text), &mut key);
             // A title that equals the query has its last stop word. `neighbors` excludes hash collisions.
             let terms = self.query.optional_terms;
             let (pairs, neighbors) = (terms >> 1, terms >> 1);

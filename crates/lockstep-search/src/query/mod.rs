@@ -13,8 +13,8 @@ mod unfinished;
 
 use compact_str::CompactString;
 use lockstep_index::analysis::{
-    AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, Token, TokenKind, TokenList,
-    Tokenizer,
+    AttributeRole, Gap, Language, Namespace, Phrase, RESPELLED_SUFFIX, SynonymMap, Token,
+    TokenKind, TokenList, Tokenizer, has_other_spellings,
 };
 use lockstep_index::{PrefixSearch, Settings};
 
@@ -327,6 +327,19 @@ impl Query {
         self.alternatives.push(Alternative { pattern, kind, scope, coverage });
     }
 
+    /// Adds `word` as `kind`, and the decimals that equal it in another spelling as `respelled_kind`.
+    fn add_equal_words(
+        &mut self,
+        coverage: Coverage,
+        (kind, respelled_kind, scope): (MatchKind, MatchKind, Scope),
+        word: &str,
+    ) {
+        self.add_term(coverage, (kind, scope), Namespace::Words, word, false);
+        if let Some(term) = create_respelled_term(word) {
+            self.add_term(coverage, (respelled_kind, scope), Namespace::Words, term, false);
+        }
+    }
+
     /// Adds the phrase of `tokens`, whose stop words a match must have too. A query has only one.
     fn add_verbatim_phrase<'t>(
         &mut self,
@@ -351,15 +364,18 @@ impl Query {
         (kind, scope): (MatchKind, Scope),
         phrase: Phrase,
     ) {
-        let pattern = match &phrase.words[..] {
-            [] => return,
-            [(word, _)] => Pattern::Term {
-                namespace: Namespace::Words,
-                text: word.as_str().into(),
-                is_prefix: false,
-            },
-            _ => Pattern::Phrase(phrase),
-        };
-        self.alternatives.push(Alternative { pattern, kind, scope, coverage });
+        match &phrase.words[..] {
+            [] => {}
+            [(word, _)] => self.add_equal_words(coverage, (kind, kind, scope), word),
+            _ => {
+                let pattern = Pattern::Phrase(phrase);
+                self.alternatives.push(Alternative { pattern, kind, scope, coverage });
+            }
+        }
     }
+}
+
+/// The term of the decimals that equal `word` in another spelling, if there are any.
+pub fn create_respelled_term(word: &str) -> Option<CompactString> {
+    has_other_spellings(word).then(|| CompactString::new(word) + RESPELLED_SUFFIX)
 }

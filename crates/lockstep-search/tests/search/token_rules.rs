@@ -352,11 +352,42 @@ fn a_code_ranks_its_own_number_before_a_mixed_number() {
     assert_eq!(search_names(&engine, "nipple G1"), expected);
 }
 
-/// A known issue: see `journal/text-rules.md`.
 #[test]
-#[should_panic(expected = "the spelling of the query is not first")]
 fn a_decimal_without_last_zeros_ranks_its_own_spelling_first() {
     let engine = index_names(json!({}), &["Board v1.10", "Board v1.1"].map(String::from));
     let ids = engine.search_ids(json!({"q": "v1.1"}));
     assert_eq!(ids, [1, 0], "the spelling of the query is not first");
+}
+
+#[test]
+fn every_number_ranks_its_own_spelling_before_equal_numbers() {
+    const VALUES: [u64; 6] = [5, 50, 100, 110, 1200, 12050];
+    let mut random = Random::from_key(&[4]);
+    // A name has one number or two, which may be two spellings of one value.
+    let numbers = Vec::from_iter((0..900).map(|_| {
+        let values =
+            (0..=random.sample_below(2)).map(|_| random.choose_item(&VALUES)).collect_vec();
+        values.into_iter().map(|it| (it, spell_decimal(it, &mut random))).collect_vec()
+    }));
+    for prefix in ["", "x"] {
+        let format_name = |numbers: &Vec<(u64, String)>| {
+            numbers.iter().map(|(_, spelling)| format!("{prefix}{spelling} mm")).join(" ")
+        };
+        let names = numbers.iter().map(format_name).collect_vec();
+        let engine = index_names(json!({}), &names);
+        for (value, spelling) in numbers.iter().flatten().unique() {
+            let expected = numbers.iter().positions(|it| it.iter().any(|it| it.0 == *value));
+            let expected = expected.collect_vec();
+            for query in [format!("{prefix}{spelling} "), format!("{prefix}{spelling} mm ")] {
+                let ids = search_names(&engine, &query).into_iter().map(|hit| hit.0).collect_vec();
+                let lacks_spelling = |&id: &usize| numbers[id].iter().all(|it| it.1 != *spelling);
+                assert!(ids.is_sorted_by_key(lacks_spelling), "{query}: {ids:?}");
+                assert_eq!(ids.into_iter().sorted().collect_vec(), expected, "{query}");
+            }
+            for query in [format!("\"{spelling}\""), format!("\"{spelling} mm\"")] {
+                let ids = search_names(&engine, &query).into_iter().map(|hit| hit.0);
+                assert_eq!(ids.sorted().collect_vec(), expected, "{query}");
+            }
+        }
+    }
 }

@@ -54,6 +54,7 @@ impl TextReader {
     }
 
     /// Appends one occurrence for each document and field in which `words` stand at their offsets.
+    /// Consecutive `words` with one offset are alternatives.
     pub fn append_phrase_occurrences(
         &self,
         words: &[(TermRange, u32)],
@@ -62,7 +63,7 @@ impl TextReader {
         let is_frequent = |&(terms, _): &(TermRange, u32)| {
             self.iterate_lists(terms).any(|list| list.document_count >= MIN_CACHED_PHRASE_LENGTH)
         };
-        if !words.iter().all(is_frequent) {
+        if !words.chunk_by(|left, right| left.1 == right.1).all(|it| it.iter().any(is_frequent)) {
             return find_phrase(self, words, output);
         }
         let compute = || {

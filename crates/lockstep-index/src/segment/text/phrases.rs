@@ -62,7 +62,7 @@ struct Buffers {
 }
 
 /// Appends one occurrence, without a position, for each document and field in which `words` stand at
-/// their offsets from some position.
+/// their offsets from some position. Consecutive `words` with one offset are alternatives.
 pub(super) fn find_phrase(
     reader: &TextReader,
     words: &[(TermRange, u32)],
@@ -71,9 +71,12 @@ pub(super) fn find_phrase(
     let iterate_lists =
         |terms| reader.iterate_lists(terms).filter(|list| !is_union_field(list.label.field));
     // Bit `n` stands for the fields whose index is `n` modulo 64.
-    let common_fields = words.iter().fold(u64::MAX, |fields, &(terms, _)| {
-        let inline = reader.iterate_inline(terms).map(|occurrence| occurrence.field);
-        let word_fields = iterate_lists(terms).map(|list| list.label.field).chain(inline);
+    let alternatives = words.chunk_by(|left, right| left.1 == right.1);
+    let common_fields = alternatives.clone().fold(u64::MAX, |fields, alternatives| {
+        let word_fields = alternatives.iter().flat_map(|&(terms, _)| {
+            let inline = reader.iterate_inline(terms).map(|occurrence| occurrence.field);
+            iterate_lists(terms).map(|list| list.label.field).chain(inline)
+        });
         fields & word_fields.fold(0, |bits, field| bits | 1 << (field % 64))
     });
     let is_common = |field: u32| common_fields >> (field % 64) & 1 != 0;
@@ -103,53 +106,74 @@ pub(super) fn find_phrase(
             postings,
         }));
     }
-    field_words.sort_unstable_by_key(|word| (word.field, word.count_entries()));
-    let mut buffers = Buffers::default();
-    // A word has at most one entry for each field.
+    field_words.sort_unstable_by_key(|word| (word.field, word.offset));
+    let (mut buffers, word_count) = (Buffers::default(), alternatives.count());
     for field_words in field_words.chunk_by(|left, right| left.field == right.field) {
-        if field_words.len() == words.len() {
-            scan_field(reader, field_words, &mut buffers, found);
+        let mut words: SmallVec<[_; 8]> =
+            field_words.chunk_by(|left, right| left.offset == right.offset).collect();
+        if words.len() == word_count {
+            words.sort_unstable_by_key(|alternatives| count_entries(alternatives));
+            scan_field(reader, &words, &mut buffers, found);
         }
     }
 }
 
-/// `words` are ordered from the rarest.
+fn count_entries(alternatives: &[FieldWord<'_>]) -> u32 {
+    alternatives.iter().map(FieldWord::count_entries).sum()
+}
+
+/// `words` has the alternatives for each offset, ordered from the rarest.
 fn scan_field(
     reader: &TextReader,
-    words: &[FieldWord<'_>],
+    words: &[&[FieldWord<'_>]],
     Buffers { ordinals, marks, decoded, starts, word_starts }: &mut Buffers,
     found: &mut Vec<Occurrence>,
 ) {
-    let (rarest, document_count) = (&words[0], reader.get_document_count());
-    let width = document_count / rarest.count_entries().div_ceil(BATCH_LENGTH) + 1;
+    let (rarest, document_count) = (words[0], reader.get_document_count());
+    let width = document_count / count_entries(rarest).div_ceil(BATCH_LENGTH) + 1;
     for start in (0..document_count).step_by(width as usize) {
+        let range = start..start + width;
         ordinals.clear();
-        match rarest.postings {
-            FieldPostings::List(list) => list.append_ordinals(start..start + width, ordinals),
-            FieldPostings::Inline(inline) => ordinals.extend(inline.iter().map(|it| it.ordinal)),
-        }
-        remove_repeats(ordinals);
-        for word in &words[1..] {
+        for word in rarest {
             match word.postings {
-                FieldPostings::List(list) => {
-                    marks.clear();
-                    marks.resize(ordinals.len(), 0);
-                    list.mark_members(ordinals, marks, 1, decoded);
-                    retain_marked(ordinals, marks, true);
-                }
-                FieldPostings::Inline(inline) => ordinals.retain(|ordinal| {
-                    inline.binary_search_by_key(ordinal, |it| it.ordinal).is_ok()
-                }),
+                FieldPostings::List(list) => list.append_ordinals(range.clone(), ordinals),
+                FieldPostings::Inline(inline) => ordinals
+                    .extend(inline.iter().map(|it| it.ordinal).filter(|it| range.contains(it))),
             }
         }
-        for (number, word) in words.iter().enumerate() {
+        if rarest.len() > 1 {
+            ordinals.sort();
+        }
+        remove_repeats(ordinals);
+        for &alternatives in &words[1..] {
+            marks.clear();
+            marks.resize(ordinals.len(), 0);
+            for word in alternatives {
+                match word.postings {
+                    FieldPostings::List(list) => list.mark_members(ordinals, marks, 1, decoded),
+                    FieldPostings::Inline(inline) => {
+                        for (mark, ordinal) in marks.iter_mut().zip(&*ordinals) {
+                            let found = inline.binary_search_by_key(ordinal, |it| it.ordinal);
+                            *mark |= u32::from(found.is_ok());
+                        }
+                    }
+                }
+            }
+            retain_marked(ordinals, marks, true);
+        }
+        for (number, &alternatives) in words.iter().enumerate() {
             if ordinals.is_empty() {
                 break;
             }
             word_starts.clear();
-            word.visit_positions(reader, ordinals, |ordinal, position| {
-                word_starts.extend(position.checked_sub(word.offset).map(|start| (ordinal, start)));
-            });
+            for word in alternatives {
+                word.visit_positions(reader, ordinals, |ordinal, position| {
+                    word_starts.extend(position.checked_sub(word.offset).map(|it| (ordinal, it)));
+                });
+            }
+            if alternatives.len() > 1 {
+                word_starts.sort();
+            }
             if number > 0 {
                 let mut previous = starts.iter().peekable();
                 word_starts.retain(|start| {
@@ -162,7 +186,7 @@ fn scan_field(
             ordinals.extend(starts.iter().map(|&(ordinal, _)| ordinal));
             ordinals.dedup();
         }
-        let field = rarest.field;
+        let field = rarest[0].field;
         found.extend(ordinals.iter().map(|&ordinal| Occurrence { ordinal, field, position: 0 }));
     }
 }

@@ -6,7 +6,9 @@
 //! degraded.
 
 use croaring::Bitmap;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, CodePattern, Namespace, create_path_suffix_term};
+use lockstep_index::analysis::{
+    ANY_KEY_SUFFIX, CodePattern, Namespace, RESPELLED_SUFFIX, create_path_suffix_term,
+};
 use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
 use lockstep_index::{FlatField, Flattener};
 
@@ -158,7 +160,8 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
         let words = Vec::from_iter(terms.iter().filter(|term| term.namespace == Namespace::Words));
         let has_word = |text: &str, position: u32| {
             let rest = &words[words.partition_point(|word| word.position < position)..];
-            rest.iter().take_while(|word| word.position == position).any(|word| word.text == text)
+            (rest.iter().take_while(|word| word.position == position))
+                .any(|word| word.text.trim_end_matches(RESPELLED_SUFFIX) == text)
         };
         match &self.alternative.pattern {
             Pattern::Term { namespace, text, is_prefix } => terms.iter().any(|term| {

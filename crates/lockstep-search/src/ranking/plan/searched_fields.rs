@@ -1,13 +1,13 @@
 //! Looks up the alternatives of a query in the searched fields of every segment.
 
 use itertools::Itertools;
-use lockstep_index::analysis::{CodePattern, Namespace};
+use lockstep_index::analysis::{CodePattern, Namespace, has_other_spellings};
 use lockstep_index::text::{TermKey, TermRange, TypoAutomaton, find_all_terms, find_code_terms};
 use smallvec::SmallVec;
 
 use super::source_builder::{SourceBuilder, add_scalars};
 use super::sources::{Postings, SourceSet};
-use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope};
+use crate::query::{Alternative, MIN_SPLIT_PART_BYTES, Pattern, Scope, create_respelled_term};
 
 /// Adds the sources in the fields of [`SourceSet::roles`], and with `includes_scalars` those outside
 /// the text section. All dictionary lookups run together, so that their cache misses overlap.
@@ -16,7 +16,14 @@ pub(super) fn expand_in_searched_fields(
     sets: &mut [SourceSet<'_>],
     includes_scalars: bool,
 ) {
-    let mut keys = Vec::with_capacity(alternatives.len() + 4);
+    let phrase_words = alternatives.iter().flat_map(|alternative| match &alternative.pattern {
+        Pattern::Phrase(phrase) => &phrase.words[..],
+        _ => &[],
+    });
+    let respelled_terms = phrase_words.filter_map(|(word, _)| create_respelled_term(word));
+    let respelled_terms = SmallVec::<[_; 4]>::from_iter(respelled_terms);
+    let mut respelled_keys = respelled_terms.iter().map(|term| create_key(term));
+    let mut keys = Vec::with_capacity(alternatives.len() + 8);
     let mut patterns = SmallVec::<[_; 4]>::new();
     for (index, alternative) in alternatives.iter().enumerate() {
         match &alternative.pattern {
@@ -26,7 +33,12 @@ pub(super) fn expand_in_searched_fields(
                     None => keys.push(TermKey::new(*namespace, text, *is_prefix)),
                 }
             }
-            Pattern::Phrase(phrase) => keys.extend(phrase.words.iter().map(|it| create_key(&it.0))),
+            Pattern::Phrase(phrase) => {
+                for (word, _) in &phrase.words {
+                    keys.push(create_key(word));
+                    keys.extend(respelled_keys.by_ref().take(has_other_spellings(word).into()));
+                }
+            }
             Pattern::Split(_) | Pattern::Typos { .. } => {}
         }
     }
@@ -68,10 +80,14 @@ pub(super) fn expand_in_searched_fields(
                     }
                 }
                 Pattern::Phrase(phrase) => {
-                    let found = phrase.words.iter().zip(&mut results);
                     words.clear();
-                    words.extend(found.filter_map(|((_, offset), terms)| Some((terms?, *offset))));
-                    if words.len() == phrase.words.len() {
+                    for (word, offset) in &phrase.words {
+                        let found =
+                            results.by_ref().take(1 + usize::from(has_other_spellings(word)));
+                        words.extend(found.flatten().map(|terms| (terms, *offset)));
+                    }
+                    if words.iter().map(|(_, offset)| offset).dedup().count() == phrase.words.len()
+                    {
                         reader.append_phrase_occurrences(&words, &mut occurrences);
                     }
                 }
