@@ -9,7 +9,7 @@ use lockstep_index::filter::WorkScale;
 use lockstep_types::{ApiError, WorkContext, WorkError};
 
 use crate::plan::{QueryPlan, QueryResult, QueryScope, keep_hits};
-use crate::ranking::RankedHit;
+use crate::ranking::{RankedHit, Ranking};
 
 /// The first round ranks this many documents for each hit, and each later round that many times
 /// as many as the one before.
@@ -109,26 +109,26 @@ pub(crate) fn rank_distinct<'a>(
 }
 
 /// Returns the first `count` matches that have none of `values` at `path` and are none of
-/// `documents`, which are pairs of a segment and an ordinal. The hits can share values.
+/// the `documents` of each segment. The hits can share values.
 pub(crate) fn rank_remaining<'a>(
     plan: &QueryPlan<'a, '_>,
     (path, values): (&str, &[ColumnValue<'a>]),
-    documents: impl Iterator<Item = (usize, u32)>,
+    documents: &[Bitmap],
     count: usize,
-) -> Result<Vec<RankedHit<'a>>, ApiError> {
+) -> Result<Ranking<'a>, ApiError> {
     let matches = plan.rank_documents(0..0, true)?.matches;
-    let mut candidates = Vec::from_iter(matches.iter().map(|it| it.get_documents().clone()));
-    documents.for_each(|(segment, ordinal)| candidates[segment].remove(ordinal));
+    let candidates = matches.iter().zip(documents).map(|(it, other)| it.get_documents() - other);
+    let mut candidates = Vec::from_iter(candidates);
     charge_values(plan.work, values.len(), EXCLUDED_VALUE_UNITS)?;
     Groups::new(plan.index, path, plan.work)
         .exclude_values(values.iter().copied(), &mut candidates);
     let (scale, count) = (WorkScale::new(plan.index), count.min(count_documents(&candidates)));
     plan.work
         .charge_units(scale.get_ranking_units(count) + scale.get_deferred_ranking_units(count))?;
-    let hits = plan.rank_among(&candidates, count)?.hits;
+    let ranking = plan.rank_among(&candidates, count)?;
     // A canceled filter has given a wrong result.
     plan.work.check_cancellation()?;
-    Ok(hits)
+    Ok(ranking)
 }
 
 /// Returns the number of groups among `matches`, up to `max_count`.

@@ -12,7 +12,7 @@ use crate::hits::{AttributeSet, AttributeWriter, READ_BYTE_UNITS};
 use crate::json::{write_member, write_separator};
 use crate::paging::{count_below, count_candidates, find_page};
 use crate::response_size::check_response_size;
-use crate::search::check_sortable;
+use crate::validation::check_sortable;
 use crate::{FetchRequest, GetDocumentRequest};
 
 /// Appends the document with `document_id` to `output`.

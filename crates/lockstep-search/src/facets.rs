@@ -17,13 +17,14 @@ use smallvec::SmallVec;
 use crate::facet_values::ValueSelection;
 use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
+use crate::value_matcher::ValueMatcher;
 
 /// The charge for listing a match of one of several sources, which bounds the lists' memory.
 const LISTED_DOCUMENT_UNITS: u64 = 16;
 
 /// The facets of a set of documents, by attribute path.
 #[derive(Default)]
-pub(crate) struct Facets<'a>(BTreeMap<&'a str, Facet<'a>>);
+pub(crate) struct Facets<'a>(pub BTreeMap<&'a str, Facet<'a>>);
 
 pub(crate) struct Facet<'a> {
     pub values: Vec<ValueCount<'a>>,
@@ -36,8 +37,8 @@ pub(crate) struct FacetRequest<'a> {
     pub path: &'a str,
     pub order: FacetOrder,
     limit: usize,
-    /// Whether only some values are accepted, as in a facet search.
-    pub is_searched: bool,
+    /// In a facet search, the text that the accepted values start with.
+    pub facet_query: Option<&'a str>,
 }
 
 impl<'a> FacetRequest<'a> {
@@ -51,12 +52,21 @@ impl<'a> FacetRequest<'a> {
         let faceting = &index.settings().faceting;
         let order = order.unwrap_or_else(|| faceting.get_order(path));
         let limit = limit.unwrap_or(faceting.max_values_per_facet);
-        Self { path, order, limit, is_searched: false }
+        Self { path, order, limit, facet_query: None }
+    }
+
+    /// Returns the test of a facet search for the values of `index`.
+    pub fn create_filter(self, index: &IndexView) -> Option<impl Fn(ColumnValue) -> bool + use<>> {
+        let tolerance = &index.settings().typo_tolerance;
+        let matcher = ValueMatcher::new(tolerance, self.path, self.facet_query?);
+        Some(move |value: ColumnValue| {
+            !value.normalized.is_empty() && matcher.matches_value(&value.get_written_text())
+        })
     }
 
     /// The number of first values in ascending order that decide the facet, unless all do.
     pub fn get_value_limit(self) -> Option<usize> {
-        (self.order == FacetOrder::Alpha && !self.is_searched).then_some(self.limit)
+        (self.order == FacetOrder::Alpha && self.facet_query.is_none()).then_some(self.limit)
     }
 }
 
@@ -96,15 +106,6 @@ pub(crate) struct FacetCounter<'a, 'm> {
 
 impl<'a, 'm> FacetCounter<'a, 'm> {
     pub fn new(
-        index: &'a IndexView,
-        matches: &'m [MatchSet<'a>],
-        (filter, distinct): (Option<&'m Filter>, Option<&'m str>),
-        work: &'m WorkContext,
-    ) -> Self {
-        Self::from_sources(vec![FacetSource { index, matches, filter }], distinct, work)
-    }
-
-    pub fn from_sources(
         sources: Vec<FacetSource<'a, 'm>>,
         distinct: Option<&'m str>,
         work: &'m WorkContext,
@@ -248,8 +249,9 @@ impl<'a> Facet<'a> {
     pub fn compute(
         counters: &[FacetCounter<'a, '_>],
         request: FacetRequest<'_>,
-        accept: Option<&dyn Fn(ColumnValue) -> bool>,
     ) -> Result<Self, ApiError> {
+        let accept = request.create_filter(counters[0].sources[0].index);
+        let accept = accept.as_ref().map(|it| it as &dyn Fn(ColumnValue) -> bool);
         let parts: SmallVec<[_; 1]> =
             counters.iter().map(|counter| counter.count_values(request)).try_collect()?;
         let count_overlap =
@@ -283,8 +285,7 @@ impl<'a> Facets<'a> {
         counters: &[FacetCounter<'a, '_>],
         facets: &[FacetRequest<'a>],
     ) -> Result<Self, ApiError> {
-        let compute_facet =
-            |&it: &FacetRequest<'a>| Ok((it.path, Facet::compute(counters, it, None)?));
+        let compute_facet = |&it: &FacetRequest<'a>| Ok((it.path, Facet::compute(counters, it)?));
         facets.iter().map(compute_facet).collect::<Result<_, _>>().map(Self)
     }
 

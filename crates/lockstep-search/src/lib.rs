@@ -6,28 +6,35 @@
 
 mod distinct;
 mod documents;
+mod executor;
 mod facet_paths;
 mod facet_search;
 mod facet_values;
 mod facets;
-mod federated_matches;
 mod federation;
 mod group_sets;
 mod hits;
+mod index_matches;
 mod json;
+mod local_executor;
+mod multi_search;
 mod paging;
 mod plan;
 mod query;
+mod query_set;
 mod ranking;
 mod request;
 mod response_size;
 mod sample;
 mod search;
 mod text;
+mod validation;
+mod value_matcher;
 
 pub use documents::{fetch_documents, get_document};
+pub use executor::SearchSummary;
 pub use facet_search::execute_facet_search;
-pub use federation::execute_multi_search;
+pub use multi_search::execute_multi_search;
 pub use request::{
     DocumentId, ExcludedAttributes, FacetSearchRequest, FetchRequest, FilterJson, Freshness,
     GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions,
@@ -35,4 +42,4 @@ pub use request::{
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
 pub use sample::run_sampled_queries;
-pub use search::{SearchSummary, execute_search};
+pub use search::execute_search;

@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::SegmentView;
 use lockstep_index::columns::{FieldView, SortDirection, SortKey, select_top_documents};
 use lockstep_index::filter::Filter;
+use lockstep_index::{IndexView, SegmentView};
 
 use crate::ranking::SortCriterion;
 
@@ -137,6 +137,16 @@ impl<'a> Window<'a, '_> {
 pub(crate) fn count_below(segment: &SegmentView, sequence: u64) -> u32 {
     let is_below = |count| segment.get_sequence(count as u32 - 1) < sequence;
     find_largest(segment.document_count().into(), is_below) as u32
+}
+
+/// Returns the segment number and the ordinal of the live document that has `sequence`.
+pub(crate) fn find_sequence(index: &IndexView, sequence: u64) -> Option<(usize, u32)> {
+    index.segments().iter().enumerate().find_map(|(number, segment)| {
+        let ordinal = count_below(segment, sequence);
+        let is_found =
+            segment.live().contains(ordinal) && segment.get_sequence(ordinal) == sequence;
+        is_found.then_some((number, ordinal))
+    })
 }
 
 /// Finds the start of the page by binary search over sequences, so its depth does not matter.

@@ -64,6 +64,7 @@ impl<'a> RequestContext<'a> {
 }
 
 /// What the caller needs from a query.
+#[derive(Default)]
 pub(crate) struct QueryScope<'a, 'p> {
     pub hit_range: Range<usize>,
     /// Under `distinct`, an estimate of the total is not enough.

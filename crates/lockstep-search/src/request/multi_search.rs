@@ -43,6 +43,11 @@ impl MultiSearchRequest {
         self.federation.is_some()
     }
 
+    /// Returns the index uid and the request of each query.
+    pub(crate) fn iterate_queries(&self) -> impl Iterator<Item = (&str, &SearchRequest)> {
+        self.queries.iter().map(|query| (query.index_uid.as_str(), &query.request))
+    }
+
     /// Calls `authorize_index` for every index that the request names, and applies its result.
     pub fn apply_restrictions(
         &mut self,
