@@ -10,3 +10,6 @@ pub const MAX_ATTRIBUTE_LIST_LENGTH: usize = 10_000;
 
 /// Most patterns with a wildcard in such a list, which cost far more than names.
 pub const MAX_WILDCARD_PATTERN_COUNT: usize = 1000;
+
+/// Most top-level fields of a partitioned index. Its shards exchange their counts with each batch.
+pub const MAX_PARTITIONED_FIELD_COUNT: usize = 1024;

@@ -5,17 +5,42 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use lockstep_types::BatchUid;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{IndexView, SegmentView, Version};
 
 /// Longest wait for the searches that still read a replaced version.
 const READER_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Longest wait of background work for the decision on a computed batch, which it would invalidate.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A sharded node keeps a replaced version this long, for the searches that span shards.
+const REPLACED_VERSION_LIFETIME: Duration = Duration::from_secs(5);
+
+/// It keeps this many for as long as their successors are unfinished, since another shard may lack those.
+const MAX_UNFINISHED_VERSION_COUNT: usize = 16;
+
+#[derive(Default)]
+struct Reservation {
+    /// Until then, only the batch that was computed on the newest version may replace it.
+    deadline: Option<Instant>,
+    /// The threads that wait for the end of the reservation.
+    waiter_count: usize,
+}
+
+#[derive(Default)]
+struct ReplacedVersions {
+    /// Oldest first, each with the time at which it was replaced.
+    versions: VecDeque<(Arc<Version>, Instant)>,
+    finished_batch_uid: Option<BatchUid>,
+}
 
 #[derive(Default)]
 pub(crate) struct VersionPublisher {
@@ -25,14 +50,17 @@ pub(crate) struct VersionPublisher {
     /// Oldest first. Locked while `served_version` changes.
     staged_versions: Mutex<VecDeque<Arc<Version>>>,
     /// Held from reading the published version until its successor is published.
-    update_lock: Mutex<()>,
+    update_lock: Mutex<Reservation>,
+    reservation_changed: Condvar,
+    /// Locked after `staged_versions`, and while a batch replaces `served_version`.
+    replaced_versions: Mutex<ReplacedVersions>,
 }
 
 /// The exclusive right to publish the successor of `base`.
 pub(crate) struct VersionUpdate<'a> {
     pub base: Arc<Version>,
     publisher: &'a VersionPublisher,
-    guard: MutexGuard<'a, ()>,
+    guard: MutexGuard<'a, Reservation>,
 }
 
 impl VersionPublisher {
@@ -45,9 +73,50 @@ impl VersionPublisher {
     pub fn publish_batches(&self, last_uid: BatchUid) {
         let mut staged = self.staged_versions.lock();
         let count = staged.partition_point(|version| get_batch_uid(version) <= Some(last_uid));
-        if let Some(version) = staged.drain(..count).next_back() {
-            self.served_version.store(Some(version));
+        let mut replaced = self.replaced_versions.lock();
+        for version in staged.drain(..count) {
+            let is_sharded = version.shards.is_some();
+            let old = self.served_version.swap(Some(version)).filter(|_| is_sharded);
+            replaced.versions.extend(old.map(|old| (old, Instant::now())));
         }
+    }
+
+    /// Returns the published version of a batch, or else the batches whose versions are kept.
+    pub fn get_version_at(
+        &self,
+        batch_uid: BatchUid,
+    ) -> Result<Arc<Version>, Option<RangeInclusive<BatchUid>>> {
+        if let Some(served) = self.get_served_version()
+            && get_batch_uid(&served) == Some(batch_uid)
+        {
+            return Ok(served);
+        }
+        let replaced = self.replaced_versions.lock();
+        let served = self.get_served_version();
+        let versions = replaced.versions.iter().map(|(version, _)| version).chain(&served);
+        let found = versions.clone().rfind(|version| get_batch_uid(version) == Some(batch_uid));
+        found.cloned().ok_or_else(|| {
+            let mut uids = versions.filter_map(|version| get_batch_uid(version));
+            let first_uid = uids.next()?;
+            Some(first_uid..=uids.next_back().unwrap_or(first_uid))
+        })
+    }
+
+    pub fn set_finished_batch(&self, batch_uid: BatchUid) {
+        self.replaced_versions.lock().finished_batch_uid = Some(batch_uid);
+    }
+
+    /// Frees the replaced versions that have expired at `now`.
+    pub fn release_replaced_versions(&self, now: Instant) {
+        let mut replaced = self.replaced_versions.lock();
+        let ReplacedVersions { versions, finished_batch_uid } = &mut *replaced;
+        let expired_count =
+            versions.partition_point(|(_, time)| *time + REPLACED_VERSION_LIFETIME <= now);
+        let finished_count = (versions
+            .partition_point(|(it, _)| get_batch_uid(it) < *finished_batch_uid))
+        .max(versions.len().saturating_sub(MAX_UNFINISHED_VERSION_COUNT));
+        let _released = Vec::from_iter(versions.drain(..expired_count.min(finished_count)));
+        drop(replaced);
     }
 
     /// The newest version, which may be staged. Lock-free.
@@ -57,7 +126,38 @@ impl VersionPublisher {
 
     /// A thread of low priority must not call this, because batches would wait for it.
     pub fn begin_update(&self) -> io::Result<VersionUpdate<'_>> {
-        let guard = self.update_lock.lock();
+        let mut guard = self.update_lock.lock();
+        while let Some(deadline) = guard.deadline.filter(|deadline| Instant::now() < *deadline) {
+            guard.waiter_count += 1;
+            self.reservation_changed.wait_until(&mut guard, deadline);
+            guard.waiter_count -= 1;
+            self.reservation_changed.notify_all();
+        }
+        self.create_update(guard)
+    }
+
+    /// Like `begin_update`, but ignores a reservation. The threads that have waited for the last one
+    /// go first, so that a stream of batches starves no merge.
+    pub fn begin_shard_batch(&self) -> io::Result<VersionUpdate<'_>> {
+        let mut guard = self.update_lock.lock();
+        (self.reservation_changed)
+            .wait_while(&mut guard, |it| it.deadline.is_none() && it.waiter_count > 0);
+        self.create_update(guard)
+    }
+
+    pub fn cancel_reservation(&self) {
+        self.end_reservation(&mut self.update_lock.lock());
+    }
+
+    fn end_reservation(&self, reservation: &mut Reservation) {
+        reservation.deadline = None;
+        self.reservation_changed.notify_all();
+    }
+
+    fn create_update<'a>(
+        &'a self,
+        guard: MutexGuard<'a, Reservation>,
+    ) -> io::Result<VersionUpdate<'a>> {
         let base =
             self.get_version().ok_or_else(|| io::Error::other("no index version is published"))?;
         Ok(VersionUpdate { base, publisher: self, guard })
@@ -65,15 +165,18 @@ impl VersionPublisher {
 
     /// Publishes a version that does not descend from the current one.
     pub fn reset_version(&self, version: Option<Version>) {
-        let _guard = self.update_lock.lock();
+        let mut guard = self.update_lock.lock();
+        self.end_reservation(&mut guard);
         let (version, mut staged) = (version.map(Arc::new), self.staged_versions.lock());
+        let mut replaced = self.replaced_versions.lock();
         // Freeing them can take long, and `publish_batches` must not wait for that.
         let _replaced = (
             std::mem::take(&mut *staged),
+            std::mem::take(&mut *replaced),
             self.served_version.swap(version.clone()),
             self.version.swap(version),
         );
-        drop(staged);
+        drop((replaced, staged));
     }
 
     /// Changes the representation of `segment`, if the index `uid` still has it.
@@ -96,7 +199,8 @@ impl VersionPublisher {
     }
 
     /// Applies `update`, which may change only the representation, to the served version and to
-    /// each staged one. Batches wait meanwhile, and [`Self::publish_batches`] does not.
+    /// each staged one, and drops the replaced ones.
+    /// Batches wait meanwhile, and [`Self::publish_batches`] does not.
     pub fn update_all_versions(&self, mut update: impl FnMut(&mut Version)) {
         let _guard = self.update_lock.lock();
         let versions = {
@@ -118,16 +222,23 @@ impl VersionPublisher {
                 }
             }
         }
+        let _replaced = std::mem::take(&mut self.replaced_versions.lock().versions);
     }
 }
 
 impl VersionUpdate<'_> {
+    /// Keeps background work from replacing `base` until the next batch is staged.
+    pub fn reserve_for_decision(mut self) {
+        self.guard.deadline = Some(Instant::now() + RESERVATION_TIMEOUT);
+    }
+
     /// Stages the version of the next batch.
-    pub fn stage_version(self, version: Version) {
+    pub fn stage_version(mut self, version: Version) {
         assert!(get_batch_uid(&version) > get_batch_uid(&self.base), "a batch must be newer");
         let version = Arc::new(version);
         self.publisher.staged_versions.lock().push_back(version.clone());
         self.publisher.version.store(Some(version));
+        self.publisher.end_reservation(&mut self.guard);
         drop(self.guard);
     }
 

@@ -1,5 +1,7 @@
 //! Sums over the documents of an index, maintained incrementally.
 
+mod global;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,6 +9,8 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+pub use self::global::GlobalTotals;
+pub(crate) use self::global::{StoredTotals, TotalsChange};
 use crate::segment::hash_document_id;
 use crate::{SegmentView, extract_document_id, iterate_fields, unescape_string};
 
@@ -53,22 +57,6 @@ impl Totals {
         let mut totals = Self::default();
         totals.apply_delta(&delta, 0);
         totals
-    }
-
-    /// Estimates the JSON of the `count` largest documents, within a factor of 1.5.
-    pub fn estimate_largest_documents_bytes(&self, mut count: u64) -> u64 {
-        let take_class = |(class, &class_count): (usize, &u64)| {
-            let taken_count = class_count.min(count);
-            count -= taken_count;
-            (taken_count << class) * 3 / 2
-        };
-        self.size_class_counts.iter().enumerate().rev().map(take_class).sum()
-    }
-
-    /// Estimates the JSON of the documents that have at least `min_bytes`, a power of two.
-    pub fn estimate_bytes_from(&self, min_bytes: u64) -> u64 {
-        let count = self.size_class_counts[min_bytes.ilog2() as usize..].iter().sum();
-        if count == 0 { 0 } else { self.estimate_largest_documents_bytes(count) }
     }
 
     /// The sequences of the insertions in `delta` are relative to `first_sequence`.

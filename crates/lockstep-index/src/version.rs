@@ -1,14 +1,20 @@
 //! Immutable views of the index state. A task copies the views that it changes and shares the rest.
 
+mod sharding;
 mod table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_types::{ApiError, AppliedPosition, Digest, ErrorCode, TaskUid, TimestampMicros};
+use lockstep_types::{
+    ApiError, AppliedPosition, Digest, ErrorCode, ShardId, TaskUid, TimestampMicros,
+};
 use serde::{Deserialize, Serialize};
 
+use self::sharding::IndexSharding;
+pub(crate) use self::sharding::{GlobalFacts, Partition, ShardState, combine_digests};
 pub use self::table::IndexTable;
+pub(crate) use self::table::hash_metadata;
 use crate::analysis::{SynonymMap, Tokenizer};
 use crate::migration::TaskRules;
 use crate::schema::Schema;
@@ -24,6 +30,8 @@ pub struct Version {
     /// `None` before the first batch.
     pub position: Option<AppliedPosition>,
     pub indexes: IndexTable,
+    /// `None` in an unsharded cluster.
+    pub(crate) shards: Option<Arc<ShardState>>,
     /// That of the last batch, or of the one being applied.
     pub(crate) engine_version: u32,
     /// `FileStore::page_errors` from before its first ancestor was loaded. Once that count rises,
@@ -32,6 +40,25 @@ pub struct Version {
 }
 
 impl Version {
+    pub(crate) fn create_empty_shard(shard: ShardId, shard_count: u32) -> Self {
+        let digest = IndexTable::default().compute_digest();
+        let digests = (0..shard_count).map(|shard| (shard, digest)).collect();
+        Self { shards: Some(Arc::new(ShardState { shard, digests })), ..Self::default() }
+    }
+
+    /// The shard whose documents this version has, or `None` in an unsharded cluster.
+    pub fn get_shard(&self) -> Option<ShardId> {
+        self.shards.as_ref().map(|shards| shards.shard)
+    }
+
+    /// The digest of each shard. That of this one is computed from its indexes.
+    pub(crate) fn list_shard_digests(&self) -> BTreeMap<ShardId, Digest> {
+        let Some(shards) = &self.shards else { return BTreeMap::new() };
+        let mut digests = shards.digests.clone();
+        digests.insert(shards.shard, self.indexes.compute_digest());
+        digests
+    }
+
     /// Fails with `index_not_found`.
     pub fn get_index(&self, uid: &str) -> Result<&Arc<IndexView>, ApiError> {
         let create_error =
@@ -51,7 +78,10 @@ impl Version {
 
     /// The state digest, which replicas compare after every batch.
     pub(crate) fn compute_digest(&self) -> Digest {
-        self.indexes.compute_digest()
+        match self.shards {
+            Some(_) => combine_digests(self.indexes.get_metadata_sum(), &self.list_shard_digests()),
+            None => self.indexes.compute_digest(),
+        }
     }
 }
 
@@ -63,10 +93,11 @@ pub struct DocumentAddress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexStats {
+    /// Like `document_bytes`, it covers all shards.
     pub document_count: u64,
     /// Size of the live documents as JSON.
     pub document_bytes: u64,
-    /// Size of the segments. Like `segment_count`, it depends on the progress of local merges.
+    /// Size of the local segments. Like `segment_count`, it depends on the progress of local merges.
     pub index_bytes: u64,
     pub segment_count: usize,
 }
@@ -86,6 +117,9 @@ pub(crate) struct IndexMetadata {
     pub versions: VersionState,
     /// The live documents that each group had when its last merge was planned, or when it began.
     pub group_sizes: BTreeMap<GroupId, u64>,
+    /// `None` in an unsharded cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sharding: Option<Arc<IndexSharding>>,
 }
 
 /// A planned merge of the segments of one group.
@@ -140,17 +174,17 @@ impl IndexView {
         created_at: TimestampMicros,
         engine_version: u32,
     ) -> Self {
+        Self::from_metadata(
+            IndexMetadata { created_at, updated_at: created_at, epoch, ..Default::default() },
+            Schema::new(Settings::default(), TaskRules { engine_version }.get_index_label()),
+        )
+    }
+
+    /// Returns a view without documents.
+    pub(crate) fn from_metadata(metadata: IndexMetadata, schema: Arc<Schema>) -> Self {
         Self {
-            metadata: IndexMetadata {
-                created_at,
-                updated_at: created_at,
-                epoch,
-                ..Default::default()
-            },
-            schema: Schema::new(
-                Settings::default(),
-                TaskRules { engine_version }.get_index_label(),
-            ),
+            metadata,
+            schema,
             segments: Vec::new(),
             floors: FloorTable::default(),
             dictionary: IndexDictionary::default(),
@@ -197,22 +231,27 @@ impl IndexView {
         self.metadata.updated_at
     }
 
+    /// The documents of this view. [`Self::get_global_totals`] counts those of all shards.
     pub fn document_count(&self) -> u64 {
         self.segments.iter().map(|segment| u64::from(segment.live_count())).sum()
     }
 
     pub fn get_stats(&self) -> IndexStats {
+        let totals = self.get_global_totals();
         IndexStats {
-            document_count: self.document_count(),
-            document_bytes: self.metadata.totals.document_bytes,
+            document_count: totals.document_count,
+            document_bytes: totals.document_bytes,
             index_bytes: self.segments.iter().map(SegmentView::get_size_bytes).sum(),
             segment_count: self.segments.len(),
         }
     }
 
-    /// The number of documents that have each top-level field.
+    /// The number of documents, on all shards, that have each top-level field.
     pub fn field_distribution(&self) -> &BTreeMap<String, u64> {
-        &self.metadata.totals.field_counts
+        match self.is_whole() {
+            true => &self.metadata.totals.field_counts,
+            false => self.get_global_totals().field_counts,
+        }
     }
 
     /// The segments, roughly oldest first. None is empty. Their sequences may interleave.

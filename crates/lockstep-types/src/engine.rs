@@ -68,6 +68,13 @@ pub struct Checkpoint {
     pub files: Vec<IndexFile>,
     /// Engine-defined description of how `files` form indexes.
     pub manifest: Vec<u8>,
+    /// The shard whose documents it has. The digest is equal on all shards, and so does not tell.
+    #[serde(default, skip_serializing_if = "is_first_shard")]
+    pub shard: ShardId,
+}
+
+fn is_first_shard(shard: &ShardId) -> bool {
+    *shard == 0
 }
 
 /// A node-local failure. Never a task outcome: the replica retries or restores.
@@ -119,6 +126,11 @@ pub trait IndexEngine: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether the index has a primary key in the version that `read_write_set` uses.
+    fn has_primary_key(&self, _index_uid: &str) -> bool {
+        false
+    }
+
     /// Releases the preparation of a payload that will not be applied.
     fn discard_preparation(&self, payload_hash: Digest);
 
@@ -162,6 +174,10 @@ pub trait IndexEngine: Send + Sync + 'static {
 
     /// Publishes the staged batches up to `last_uid`. Does not block.
     fn publish_batches(&self, last_uid: BatchUid);
+
+    /// Tells a sharded engine that the log has finished `batch_uid`, so that no search needs the
+    /// versions before it for more than a few seconds. Does not block.
+    fn set_finished_batch(&self, _batch_uid: BatchUid) {}
 
     /// Writes and fsyncs the files of the published version without blocking `apply_batch`.
     /// Returns `None` before the first batch. A restart ignores it until `commit_checkpoint`.

@@ -112,6 +112,18 @@ pub enum IndexOperation {
 }
 
 impl IndexOperation {
+    /// Whether the task creates, deletes or renames an index, or sets its primary key. In a sharded
+    /// cluster it is alone in its batch.
+    pub fn changes_index_list(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateIndex { .. }
+                | Self::UpdateIndex { .. }
+                | Self::DeleteIndex { .. }
+                | Self::SwapIndexes { .. }
+        )
+    }
+
     /// Whether the task changes only the documents whose ids are in its payload.
     pub fn has_write_set(&self) -> bool {
         matches!(

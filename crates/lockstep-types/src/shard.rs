@@ -9,6 +9,9 @@ use crate::{BatchResult, Digest, TaskUid};
 /// Names a group of nodes that are full replicas of each other. A cluster begins with shard 0.
 pub type ShardId = u32;
 
+/// The index engine's hash tables use the seed 0, and need uniform hashes within each partition.
+const PLACEMENT_SEED: u64 = 1;
+
 /// The shards of one index. Each owns a range of the hashes of the document ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -44,7 +47,7 @@ impl Placement {
 
     /// Returns the owner of a document. Stored data depends on this hash function.
     pub fn find_shard(&self, document_id: &[u8]) -> ShardId {
-        let hash = (twox_hash::XxHash3_64::oneshot(document_id) >> u32::BITS) as u32;
+        let hash = twox_hash::XxHash3_64::oneshot_with_seed(PLACEMENT_SEED, document_id) as u32;
         self.ranges[self.ranges.partition_point(|(first_hash, _)| *first_hash <= hash) - 1].1
     }
 

@@ -388,7 +388,12 @@ impl IndexEngine for ModelEngine {
             files.push(file);
         }
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
-        Ok(Some(self.track_checkpoint(Checkpoint { position, files, manifest: Vec::new() })))
+        Ok(Some(self.track_checkpoint(Checkpoint {
+            position,
+            files,
+            manifest: Vec::new(),
+            shard: 0,
+        })))
     }
 
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {

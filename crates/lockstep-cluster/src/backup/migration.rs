@@ -51,7 +51,7 @@ pub(super) fn decode_manifest(bytes: &[u8], name: &str) -> Result<BackupManifest
         let CheckpointV1 { batch_uid, task_uid, digest, files, manifest } = checkpoint;
         let position = AppliedPosition { batch_uid, task_uid, digest: Digest(digest) };
         let files = files.into_iter().map(convert_file).collect();
-        Arc::new(Checkpoint { position, files, manifest })
+        Arc::new(Checkpoint { position, files, manifest, shard: 0 })
     });
     let payloads =
         old.payloads.into_iter().map(|PayloadV1 { term, sequence, size_bytes, hash }| PayloadRef {

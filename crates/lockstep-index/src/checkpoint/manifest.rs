@@ -21,7 +21,7 @@ use crate::segment::{
     OpenSection, PatchStack, SectionFormat, SegmentBuilder, SegmentId, SegmentMetadata,
 };
 use crate::storage::{FileStore, Section, SectionLocation, StoredFile, create_corruption_error};
-use crate::version::{IndexMetadata, PendingMerge};
+use crate::version::{IndexMetadata, PendingMerge, ShardState};
 use crate::{IndexView, SegmentView, Version};
 
 /// An index into `Manifest::sections`. Views that shared a section share it again after loading.
@@ -33,6 +33,8 @@ struct Manifest {
     sections: Vec<(usize, Range<usize>)>,
     indexes: Vec<IndexRecord>,
     engine_version: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shards: Option<Arc<ShardState>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,6 +186,7 @@ pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexF
         sections: encoder.sections.iter().map(locate_section).collect(),
         indexes,
         engine_version: version.engine_version,
+        shards: version.shards.clone(),
     })
 }
 
@@ -209,6 +212,7 @@ pub(super) fn open_version(
         position: Some(checkpoint.position),
         indexes: indexes.into_iter().collect(),
         engine_version: manifest.engine_version,
+        shards: manifest.shards,
         ..Version::default()
     };
     if !crate::migration::has_digest(&version, checkpoint.position.digest) {

@@ -149,7 +149,8 @@ impl Checkpointer {
         let files = self.sync_files(&sections)?;
         let manifest = encode_manifest(version, &files);
         self.files.page_errors().check_count(version.page_error_count)?;
-        let checkpoint = Arc::new(Checkpoint { position, files, manifest });
+        let shard = version.get_shard().unwrap_or(0);
+        let checkpoint = Arc::new(Checkpoint { position, files, manifest, shard });
         self.retention.lock().issued.push(Arc::downgrade(&checkpoint));
         Ok(Some(checkpoint))
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_types::EngineError;
 
@@ -32,6 +32,9 @@ impl BackgroundThreads {
         let mut background = Self { components: components.clone(), threads: Vec::new() };
         background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
             components.preparer.cache.discard_expired();
+            let finished_batches = std::mem::take(&mut *components.finished_batches.lock());
+            drop(finished_batches);
+            components.publisher.release_replaced_versions(Instant::now());
             // Without searches, the events of this process's own writes would overflow their queue.
             components.files.check_unmodified().ok();
             let result = catch_failures(|| {
@@ -108,6 +111,7 @@ impl BackgroundThreads {
 impl Drop for BackgroundThreads {
     fn drop(&mut self) {
         self.components.merges.stop();
+        self.components.publisher.cancel_reservation();
         for handle in self.threads.drain(..) {
             handle.thread().unpark();
             if handle.join().is_err() {

@@ -5,8 +5,11 @@ mod maintenance;
 mod merge_worker;
 mod preparations;
 mod preparer;
+mod shard_batches;
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,23 +17,24 @@ use std::time::Duration;
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
-    AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, ENGINE_VERSION,
-    EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget, TaskInput, VerifiedPayload,
-    WriteSet,
+    AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
+    ENGINE_VERSION, EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget,
+    ShardContext, ShardId, ShardReport, TaskInput, Verdict, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use self::background::BackgroundThreads;
 use self::preparer::Preparer;
+use self::shard_batches::ComputedBatch;
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
 use crate::migration::TaskRules;
 use crate::priority::{PoolThreads, create_foreground_pool};
-use crate::publisher::VersionPublisher;
-use crate::storage::FileStore;
+use crate::publisher::{VersionPublisher, VersionUpdate};
+use crate::storage::{FileStore, create_corruption_error};
 use crate::update::{TaskApplier, estimate_input_bytes, read_write_set};
-use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration};
+use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration, shards};
 
 /// The scrub waits this long for spare CPU time.
 const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,6 +78,10 @@ struct Components {
     checkpointer: Checkpointer,
     preparer: Preparer,
     merges: MergeScheduler,
+    /// Locked before the publisher.
+    computed_batch: Mutex<ComputedBatch>,
+    /// They are freed in the background, because their preparations take milliseconds.
+    finished_batches: Mutex<Vec<ComputedBatch>>,
     /// A failed checksum in background work. It fails batches until a scrub passes or the state is
     /// replaced.
     suspected_corruption: Mutex<Option<String>>,
@@ -111,6 +119,8 @@ impl Engine {
                 options.indexing_thread_count,
             )?,
             merges,
+            computed_batch: Mutex::default(),
+            finished_batches: Mutex::default(),
             suspected_corruption: Mutex::default(),
             files,
             publisher,
@@ -126,6 +136,15 @@ impl Engine {
     /// The published version, or `None` if there is no complete one. Lock-free.
     pub fn get_version(&self) -> Option<Arc<Version>> {
         self.components.publisher.get_served_version()
+    }
+
+    /// Returns the version after the batch `batch_uid`, if that is the published one or a sharded
+    /// engine has recently replaced it. The error has the batches whose versions are available.
+    pub fn get_version_at(
+        &self,
+        batch_uid: BatchUid,
+    ) -> Result<Arc<Version>, Option<RangeInclusive<BatchUid>>> {
+        self.components.publisher.get_version_at(batch_uid)
     }
 
     /// Runs `read` on a `version` of this engine, and classifies its failures. It also fails while
@@ -170,6 +189,7 @@ impl Engine {
     /// called between its build and its installation, so that a test can interleave batches.
     pub fn run_pending_merges(&self, mut before_install: impl FnMut()) -> Result<(), EngineError> {
         let Components { files, publisher, merges, .. } = &*self.components;
+        publisher.cancel_reservation();
         catch_failures(|| {
             merge_worker::run_pending_merges(merges, &self.foreground_pool, &mut before_install)?;
             while maintenance::compact_layers(files, publisher, None)? {}
@@ -180,6 +200,11 @@ impl Engine {
     /// Rebases the finished preparations onto the published version, as a background thread does.
     pub fn refresh_preparations(&self) -> Result<(), EngineError> {
         catch_failures(|| self.components.preparer.refresh_preparations(0))
+    }
+
+    /// Publishes a version that has no files, without a checkpoint.
+    pub(crate) fn reset_version(&self, version: Version) {
+        self.components.publisher.reset_version(Some(version));
     }
 
     #[cfg(test)]
@@ -199,6 +224,7 @@ impl Engine {
         let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)))
             .map_err(|error| page_errors.check_count(count).err().map_or(error, EngineError::Io));
         preparer.cache.clear();
+        *self.components.computed_batch.lock() = ComputedBatch::default();
         *suspected_corruption.lock() = None;
         if result.is_ok() {
             // After an error, reads fail and start a scrub.
@@ -230,6 +256,8 @@ impl Engine {
             io::Result::Ok(maintenance::find_corrupt_overlays(&version))
         })?;
         if !corrupt_overlays.is_empty() {
+            let mut computed_batch = self.components.computed_batch.lock();
+            *computed_batch = ComputedBatch::default();
             self.foreground_pool.install(|| {
                 maintenance::rebuild_overlays(files, publisher, preparer, &corrupt_overlays)
             });
@@ -245,17 +273,13 @@ impl Engine {
 
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
         let Components { files, publisher, preparer, .. } = &*self.components;
-        let last_task = batch.tasks.last().ok_or_else(|| io::Error::other("the batch is empty"))?;
-        if batch.engine_version > ENGINE_VERSION {
-            let message =
-                format!("batch {} needs engine version {}", batch.uid, batch.engine_version);
-            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
-        }
         let update = publisher.begin_update()?;
-        let mut version = Version::clone(&update.base);
-        if version.position.is_some_and(|position| position.batch_uid >= batch.uid) {
-            return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
+        check_next_batch(&update.base, batch)?;
+        if let Some(shard) = update.base.get_shard() {
+            let message = format!("batch {} has no decision for shard {shard}", batch.uid);
+            return Err(create_corruption_error(message));
         }
+        let mut version = Version::clone(&update.base);
         version.engine_version = batch.engine_version;
         let has_version_1_rules =
             TaskRules { engine_version: batch.engine_version }.has_version_1_tasks();
@@ -280,7 +304,7 @@ impl Engine {
         }
         let position = AppliedPosition {
             batch_uid: batch.uid,
-            task_uid: last_task.uid,
+            task_uid: batch.tasks[batch.tasks.len() - 1].uid,
             digest: if has_version_1_rules {
                 migration::compute_digest(&version)
             } else {
@@ -288,13 +312,39 @@ impl Engine {
             },
         };
         version.position = Some(position);
+        self.stage_version(update, version);
+        Ok(BatchResult { position, outcomes })
+    }
+
+    fn stage_version(&self, update: VersionUpdate, version: Version) {
         let has_pending_merges = version.has_pending_merges();
         update.stage_version(version);
         if has_pending_merges {
             self.background.wake_small_merge_worker();
         }
-        Ok(BatchResult { position, outcomes })
     }
+
+    /// Runs an `operation` that computes or stages a batch.
+    fn run_batch<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> Result<T, EngineError> {
+        if let Some(cause) = self.components.suspected_corruption.lock().clone() {
+            return Err(EngineError::Corrupt(cause));
+        }
+        self.run_on_newest_version(operation)
+    }
+}
+
+fn check_next_batch(base: &Version, batch: &BatchInput) -> io::Result<()> {
+    if batch.tasks.is_empty() {
+        return Err(io::Error::other("the batch is empty"));
+    }
+    if batch.engine_version > ENGINE_VERSION {
+        let message = format!("batch {} needs engine version {}", batch.uid, batch.engine_version);
+        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    }
+    if base.position.is_some_and(|position| position.batch_uid >= batch.uid) {
+        return Err(io::Error::other(format!("batch {} is already applied", batch.uid)));
+    }
+    Ok(())
 }
 
 fn get_payload_size(payload: &VerifiedPayload) -> usize {
@@ -343,15 +393,45 @@ impl IndexEngine for Engine {
         self.run_on_newest_version(|| Ok(if is_small { read() } else { pool.install(read) }))
     }
 
+    fn has_primary_key(&self, index_uid: &str) -> bool {
+        let version = self.components.publisher.get_version().unwrap_or_default();
+        version.indexes.get(index_uid).is_some_and(|index| index.primary_key().is_some())
+    }
+
     fn discard_preparation(&self, payload_hash: Digest) {
         self.components.preparer.cache.discard_payload(payload_hash);
     }
 
     fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
-        if let Some(cause) = self.components.suspected_corruption.lock().clone() {
-            return Err(EngineError::Corrupt(cause));
-        }
-        self.run_on_newest_version(|| self.apply_tasks(batch))
+        self.run_batch(|| self.apply_tasks(batch))
+    }
+
+    fn compute_shard_batch(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+    ) -> Result<ShardReport, EngineError> {
+        self.run_batch(|| self.compute_report(batch, context))
+    }
+
+    fn combine_reports(
+        &self,
+        reports: &BTreeMap<ShardId, ShardReport>,
+    ) -> Result<Verdict, EngineError> {
+        catch_failures(|| shards::combine_reports(reports))
+    }
+
+    fn stage_decided_batch(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+        decision: &BatchDecision,
+    ) -> Result<BatchResult, EngineError> {
+        self.run_batch(|| self.stage_decision(batch, context, decision))
+    }
+
+    fn set_finished_batch(&self, batch_uid: BatchUid) {
+        self.components.publisher.set_finished_batch(batch_uid);
     }
 
     fn publish_batches(&self, last_uid: BatchUid) {
@@ -418,6 +498,8 @@ impl IndexEngine for Engine {
     fn withdraw_state(&self) -> Result<(), EngineError> {
         self.components.publisher.reset_version(None);
         self.components.preparer.cache.clear();
+        *self.components.computed_batch.lock() = ComputedBatch::default();
+        self.components.finished_batches.lock().clear();
         self.replace_state(|checkpointer| checkpointer.commit_checkpoint(None))
     }
 

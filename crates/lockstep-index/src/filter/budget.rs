@@ -4,10 +4,11 @@
 //! index's totals, never from its segments or caches. Each is about the time in nanoseconds that the
 //! operation takes when most documents match.
 
-use lockstep_types::WorkContext;
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use super::{Condition, Expression, Filter};
 use crate::IndexView;
+use crate::limits::MAX_DOCUMENT_BYTES;
 
 /// Charges stop growing here, so that ordinary requests fit the budget on an index of any size.
 const MAX_CHARGED_DOCUMENT_COUNT: u64 = 16_000_000;
@@ -33,12 +34,19 @@ pub struct WorkScale {
 }
 
 impl WorkScale {
+    /// No index is charged more for a filter.
+    pub(crate) const MAX: Self = Self {
+        document_count: MAX_CHARGED_DOCUMENT_COUNT,
+        document_bytes: MAX_CHARGED_DOCUMENT_COUNT * MAX_DOCUMENT_BYTES as u64,
+        long_document_bytes: 0,
+    };
+
     pub fn new(index: &IndexView) -> Self {
-        let count = index.document_count();
+        let totals = index.get_global_totals();
+        let count = totals.document_count;
         let document_count = count.min(MAX_CHARGED_DOCUMENT_COUNT);
-        let mean_bytes = index.metadata.totals.document_bytes / count.max(1);
-        let long_document_bytes =
-            index.metadata.totals.estimate_bytes_from(MIN_LONG_DOCUMENT_BYTES);
+        let mean_bytes = totals.document_bytes / count.max(1);
+        let long_document_bytes = totals.estimate_bytes_from(MIN_LONG_DOCUMENT_BYTES);
         Self { document_count, document_bytes: document_count * mean_bytes, long_document_bytes }
     }
 
@@ -85,6 +93,12 @@ impl WorkScale {
 
     pub fn get_filter_units(self, filter: &Filter) -> u64 {
         self.sum_units(&filter.0)
+    }
+
+    pub(crate) fn check_deletion_work(self, filter: &Filter) -> Result<(), ApiError> {
+        WorkContext::default().charge_units(self.get_filter_units(filter)).map_err(|error| {
+            ApiError::new(ErrorCode::InvalidDocumentFilter, ApiError::from(error).message)
+        })
     }
 
     fn sum_units(self, expression: &Expression) -> u64 {

@@ -1,7 +1,9 @@
 //! The filter of a deletion. It is stricter than a search's, because a mistake cannot be undone.
 
+use std::collections::BTreeSet;
+
 use croaring::Bitmap;
-use lockstep_types::{ApiError, ErrorCode, WorkContext};
+use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
 use super::condition::Condition;
@@ -27,11 +29,8 @@ pub fn parse_deletion_filter(json: &Value) -> Result<Filter, ApiError> {
 pub fn check_deletion_filter(index: &IndexView, json: &Value) -> Result<Filter, ApiError> {
     let filter = parse_deletion_filter(json)?;
     filter.validate(index.settings(), ERROR_CODE)?;
-    (WorkContext::default().charge_units(WorkScale::new(index).get_filter_units(&filter)))
-        .map_err(|error| ApiError::new(ERROR_CODE, ApiError::from(error).message))?;
-    if index.document_count() > 0 {
-        check_negations(index, &filter.0, false)?;
-    }
+    WorkScale::new(index).check_deletion_work(&filter)?;
+    check_negations(index, &filter)?;
     Ok(filter)
 }
 
@@ -70,27 +69,44 @@ impl Filter {
 
 /// A negated condition on an attribute that no document has matches every document, and is most
 /// likely a misspelling.
-fn check_negations(
-    index: &IndexView,
-    expression: &Expression,
-    is_negated: bool,
-) -> Result<(), ApiError> {
-    match expression {
-        Expression::Condition { path, .. } => {
-            let mut segments = index.segments().iter();
-            if !is_negated || segments.any(|it| FieldView::new(it, path).exists_in(it.live())) {
-                return Ok(());
+fn check_negations(index: &IndexView, filter: &Filter) -> Result<(), ApiError> {
+    let is_missing = |path: &&str| match index.get_global_facts() {
+        Some(facts) => facts.missing_paths.contains(*path),
+        None => index.document_count() > 0 && !has_path(index, path),
+    };
+    let Some(path) = list_negated_paths(filter).into_iter().find(is_missing) else { return Ok(()) };
+    let message = format!(
+        "No document has the attribute `{path}`, so its negated condition would match every \
+         document. Check the attribute's name, or delete all documents explicitly."
+    );
+    Err(ApiError::new(ERROR_CODE, message))
+}
+
+/// Lists the negated paths of a deletion's `filter` that no local document of `index` has.
+pub(crate) fn list_missing_paths(index: &IndexView, filter: &Filter) -> BTreeSet<String> {
+    if filter.validate(index.settings(), ERROR_CODE).is_err() {
+        return BTreeSet::new();
+    }
+    let paths = BTreeSet::from_iter(list_negated_paths(filter));
+    paths.into_iter().filter(|path| !has_path(index, path)).map(str::to_owned).collect()
+}
+
+fn has_path(index: &IndexView, path: &str) -> bool {
+    index.segments().iter().any(|segment| FieldView::new(segment, path).exists_in(segment.live()))
+}
+
+/// Returns the paths of the negated conditions, in the order of the text.
+fn list_negated_paths(filter: &Filter) -> Vec<&str> {
+    let (mut paths, mut pending) = (Vec::new(), vec![(&*filter.0, false)]);
+    while let Some((expression, is_negated)) = pending.pop() {
+        match expression {
+            Expression::Condition { path, .. } => paths.extend(is_negated.then_some(&**path)),
+            Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
+            Expression::Not(operand) => pending.push((operand, !is_negated)),
+            Expression::And(operands) | Expression::Or(operands) => {
+                pending.extend(operands.iter().rev().map(|operand| (&**operand, is_negated)))
             }
-            let message = format!(
-                "No document has the attribute `{path}`, so its negated condition would match every \
-                 document. Check the attribute's name, or delete all documents explicitly."
-            );
-            Err(ApiError::new(ERROR_CODE, message))
-        }
-        Expression::Elements { inner, .. } => check_negations(index, inner, is_negated),
-        Expression::Not(operand) => check_negations(index, operand, !is_negated),
-        Expression::And(operands) | Expression::Or(operands) => {
-            operands.iter().try_for_each(|operand| check_negations(index, operand, is_negated))
         }
     }
+    paths
 }

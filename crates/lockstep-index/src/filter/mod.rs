@@ -23,6 +23,7 @@ use self::bind::Binder;
 pub use self::budget::WorkScale;
 pub use self::condition::find_equal_number;
 pub(crate) use self::condition::{Condition, Literal};
+pub(crate) use self::deletion::list_missing_paths;
 pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
 pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
 pub use self::plan::select_matches;

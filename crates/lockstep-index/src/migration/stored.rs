@@ -117,7 +117,8 @@ fn load_u64(bytes: &[u8], offset: usize) -> u64 {
 /// Decodes the content of a checkpoint file, or returns `None` if it has a later version.
 pub(crate) fn decode_checkpoint(content: &[u8]) -> Option<io::Result<Checkpoint>> {
     let fields = decode_value::<(AppliedPosition, Vec<IndexFile>, Vec<u8>)>;
-    let to_checkpoint = |(position, files, manifest)| Checkpoint { position, files, manifest };
+    let to_checkpoint =
+        |(position, files, manifest)| Checkpoint { position, files, manifest, shard: 0 };
     Some(fields(content.strip_prefix(&[VERSION_BYTE])?).map(to_checkpoint))
 }
 

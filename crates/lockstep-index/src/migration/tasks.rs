@@ -57,7 +57,7 @@ pub(crate) fn apply_task(mut applier: TaskApplier) -> io::Result<TaskOutcome> {
         ),
         _ => return applier.apply_task(),
     };
-    let result = split_error(result)?;
+    let result = split_error(result)?.map_err(|rejection| rejection.error);
     let details = json!({ name: result.as_ref().unwrap_or(&0) });
     Ok(TaskOutcome { details_json: Some(details.to_string()), error: result.err() })
 }

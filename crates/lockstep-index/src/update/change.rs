@@ -5,6 +5,7 @@
 //! feed has both.
 
 use std::borrow::Cow;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use lockstep_types::{
@@ -16,14 +17,19 @@ use serde_json::Value;
 use super::indexes::create_primary_key_conflict;
 use super::key_case::{check_header_case, check_update_case};
 use super::keyed_payload::{IdList, KeyedPayload};
-use super::summary::{ChangeSummary, check_field_count};
+use super::summary::{ChangeSummary, check_deleted_fraction, check_field_count};
 use crate::filter::{Filter, check_deletion_filter};
 use crate::migration::TaskRules;
+use crate::parallel::map_in_parallel;
 use crate::payload::{CsvRules, DocumentPayload, RecordConverter, parse_json_payload};
 use crate::storage::FileStore;
-use crate::task_error::TaskError;
+use crate::task_error::{SelectionCounts, TaskError};
+use crate::version::Partition;
 use crate::versioning::{RowVersions, TaskVersions};
 use crate::{IndexView, infer_primary_key, requires_distinct_ids};
+
+/// Rows whose owner one thread finds at a time.
+const OWNER_CHUNK_LENGTH: usize = 8192;
 
 pub(super) struct Upload {
     pub payload: KeyedPayload,
@@ -41,6 +47,8 @@ pub(super) enum Rows {
 
 pub(crate) struct DocumentChange {
     pub(super) rows: Rows,
+    /// The part of the index that this shard has, and the rows of its ids. `None` for all.
+    partition: Option<(Partition, Vec<u32>)>,
     /// The filter of the selection, as JSON.
     filter: Option<Arc<Value>>,
     pub(super) rules: TaskRules,
@@ -91,12 +99,25 @@ impl DocumentChange {
         };
         let filter = filter.map(Arc::new);
         let versions = versions.with_payload((operation, payload), row_versions, filter.clone());
-        Ok(Self { rows, filter, rules, versions })
+        let mut change = Self { rows, partition: None, filter, rules, versions };
+        change.partition = index.get_partition().map(|it| (it.clone(), change.list_own_rows(it)));
+        Ok(change)
+    }
+
+    fn list_own_rows(&self, partition: &Partition) -> Vec<u32> {
+        let rows = self.list_rows();
+        let Ok(chunks) = map_in_parallel(rows.chunks(OWNER_CHUNK_LENGTH).collect(), |rows| {
+            let converter = &mut RecordConverter::default();
+            let is_own = |&row: &u32| partition.owns_id(self.read_id(row, converter));
+            Ok::<_, Infallible>(Vec::from_iter(rows.iter().copied().filter(is_own)))
+        });
+        chunks.concat()
     }
 
     /// Whether `parse` gives the same result for `index`.
     pub(super) fn is_parsed_for(&self, index: &IndexView) -> bool {
         self.versions.attribute == index.settings().version_attribute
+            && self.partition.as_ref().map(|(partition, _)| partition) == index.get_partition()
             && self.get_upload().is_none_or(|Upload { payload, requested_primary_key, .. }| {
                 select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
                     .is_ok_and(|key| key.unwrap_or_default() == payload.primary_key)
@@ -118,8 +139,11 @@ impl DocumentChange {
         self.filter.is_some() || self.get_full_feed().is_some()
     }
 
-    /// The rows that stand for distinct ids, ascending.
+    /// The rows that stand for the distinct ids of this shard, ascending.
     pub(super) fn list_rows(&self) -> Cow<'_, [u32]> {
+        if let Some((_, rows)) = &self.partition {
+            return rows.into();
+        }
         match &self.rows {
             Rows::Documents(upload) => upload.payload.representatives.as_slice().into(),
             Rows::Ids(ids) => (0..ids.get_length()).collect(),
@@ -165,12 +189,12 @@ impl DocumentChange {
         self.versions.check_version_lead(documents, enqueued_at)
     }
 
-    /// Accounts for the documents that were written, of which `selected_count` were selected.
+    /// Accounts for the documents that were written.
     pub(super) fn record_summary(
         &self,
         (files, index): (&FileStore, &mut IndexView),
         summary: &ChangeSummary,
-        selected_count: u64,
+        selection: SelectionCounts,
         enqueued_at: TimestampMicros,
     ) -> Result<(), TaskError> {
         if let Some(Upload { method: WriteMethod::Update, payload, .. }) = self.get_upload()
@@ -186,8 +210,9 @@ impl DocumentChange {
             Some(upload) => upload.payload.documents.document_count().into(),
             None => u64::from(self.versions.get_fixed_version().is_some()),
         };
-        if let Some(feed) = self.get_full_feed() {
-            check_deleted_fraction(feed, summary.counts.removed as u64, selected_count)?;
+        // The leader checks the sums of all partitions.
+        if let Some(feed) = self.get_full_feed().filter(|_| self.partition.is_none()) {
+            check_deleted_fraction(feed.max_deleted_millionths, selection)?;
         }
         let floors = (summary.floors.iter())
             .map(|(id, floor, condition)| (id.as_str(), *floor, condition.as_deref()));
@@ -226,23 +251,6 @@ impl Upload {
             DocumentFormat::Json | DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => Ok(()),
         }
     }
-}
-
-fn check_deleted_fraction(
-    feed: &FullFeed,
-    deleted_count: u64,
-    selected_count: u64,
-) -> Result<(), ApiError> {
-    if deleted_count * 1_000_000 <= selected_count * u64::from(feed.max_deleted_millionths) {
-        return Ok(());
-    }
-    let message = format!(
-        "The feed would delete {deleted_count} of the {selected_count} documents that it covers, \
-         which is more than the `maxDeletedFraction` of {}. Check that the file is complete, or \
-         raise the parameter.",
-        f64::from(feed.max_deleted_millionths) / 1e6
-    );
-    Err(ApiError::new(ErrorCode::MaxDeletedFractionExceeded, message))
 }
 
 /// Returns `None` only if there is no document to infer the primary key from.

@@ -50,7 +50,7 @@ pub(super) fn update_index(
     if let Some(requested) = primary_key {
         if let Some(current) = index.primary_key()
             && current != requested
-            && index.document_count() > 0
+            && index.get_global_totals().document_count > 0
         {
             return Err(add_index_context(create_primary_key_conflict(current), uid));
         }

@@ -2,10 +2,12 @@
 //! the row has both. `DocumentEditor` makes that check against the paths of one document.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_types::ApiError;
 
 use crate::payload::DocumentPayload;
+use crate::task_error::{FailureStep, Rejection};
 use crate::versioning::create_case_error;
 use crate::{IndexView, iterate_fields};
 
@@ -48,18 +50,29 @@ pub(super) fn check_update_case(
     index: &IndexView,
     documents: &DocumentPayload,
     added_names: &[String],
-) -> Result<(), ApiError> {
+) -> Result<(), Rejection> {
     let conflicts = list_conflicts(index, added_names.iter().map(String::as_str));
     if conflicts.is_empty() {
         return Ok(());
     }
     let known_names = HashMap::<_, _>::from_iter(conflicts.into_iter().rev());
-    let check_row = |(): &mut (), _, row: &str| {
+    // The row in the high half, and the position of the field in the low one.
+    let first_conflict = AtomicU64::new(u64::MAX);
+    let check_row = |(): &mut (), position: u32, row: &str| {
         let names = HashSet::<_>::from_iter(iterate_fields(row).map(|field| field.name()));
-        iterate_fields(row).try_for_each(|field| match known_names.get_key_value(&*field.name()) {
-            Some((name, known)) if !names.contains(*known) => Err(create_case_error(name, known)),
-            _ => Ok(()),
-        })
+        for (field_position, field) in (0..).zip(iterate_fields(row)) {
+            if let Some((name, known)) = known_names.get_key_value(&*field.name())
+                && !names.contains(*known)
+            {
+                first_conflict.fetch_min(u64::from(position) << 32 | field_position, Relaxed);
+                return Err(create_case_error(name, known));
+            }
+        }
+        Ok(())
     };
-    documents.visit_documents(check_row).map(drop)
+    documents.visit_documents(check_row).map(drop).map_err(|error| {
+        let conflict = first_conflict.load(Relaxed);
+        FailureStep::KeyCase { row: (conflict >> 32) as u32, field_position: conflict as u32 }
+            .reject(error)
+    })
 }

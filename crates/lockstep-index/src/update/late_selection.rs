@@ -14,7 +14,7 @@ use crate::filter::Filter;
 use crate::parallel::map_in_parallel;
 use crate::segment::ReadBuffers;
 use crate::storage::FileStore;
-use crate::task_error::TaskError;
+use crate::task_error::{FailureStep, SelectionCounts, TaskError};
 use crate::versioning::{Decision, TaskTime, WriteResult, list_filter_paths};
 use crate::{DocumentAddress, IndexView};
 
@@ -71,10 +71,11 @@ pub(super) fn correct_selection(
 }
 
 /// Applies the selection of `change` to the absent ids that a newer filter has deleted. `index` has
-/// the other effects of `change`, which are those of `summary`.
+/// the other effects of `change`, which are those of `summary` and `counts`.
 pub(super) fn correct_floors(
     (files, index): (&FileStore, &mut IndexView),
     (change, summary): (&DocumentChange, &ChangeSummary),
+    counts: SelectionCounts,
     enqueued_at: TimestampMicros,
 ) -> Result<(), TaskError> {
     let has_effect = change.has_selection() && index.metadata.versions.keeps_history();
@@ -105,7 +106,8 @@ pub(super) fn correct_floors(
                 }
                 let decision = resolver.resolve_deletion(id, None, result);
                 pending_states.append(&mut result.pending_states);
-                if let Decision::Tombstone(Some(floor)) = decision? {
+                let reject = |error| FailureStep::Floor { id: id.to_owned(), counts }.reject(error);
+                if let Decision::Tombstone(Some(floor)) = decision.map_err(reject)? {
                     floors.push((id, floor, result.floor_condition.take()));
                 }
             }

@@ -26,12 +26,12 @@ use serde_json::json;
 
 use self::change::DocumentChange;
 pub(crate) use self::preparation::*;
-use self::summary::DocumentCounts;
+pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;
 use crate::storage::FileStore;
-use crate::task_error::{TaskError, add_index_context, split_error};
-use crate::versioning::{restore_versions, select_version_rules};
+use crate::task_error::{Rejection, TaskError, add_index_context, split_error};
+use crate::versioning::{clear_versions, restore_versions, select_version_rules};
 use crate::{IndexView, SettingsPatch, Version};
 
 /// Applies one task to a version that is not yet published.
@@ -43,33 +43,52 @@ pub(crate) struct TaskApplier<'a> {
     pub preparation: Option<&'a Preparation>,
 }
 
+/// Returns the `details` of a task that has led to `version`. Every value is a count of documents.
+pub(crate) fn format_details(
+    version: &Version,
+    operation: &IndexOperation,
+    counts: DocumentCounts,
+) -> Option<String> {
+    let mut details = match operation {
+        IndexOperation::WriteDocuments { full_feed: None, .. } => {
+            json!({ "indexedDocuments": counts.indexed })
+        }
+        IndexOperation::WriteDocuments { .. } => {
+            json!({ "indexedDocuments": counts.indexed, "deletedDocuments": counts.deleted })
+        }
+        IndexOperation::DeleteIndex { .. }
+        | IndexOperation::DeleteDocumentsById { .. }
+        | IndexOperation::DeleteDocumentsByFilter { .. }
+        | IndexOperation::DeleteAllDocuments { .. } => {
+            json!({ "deletedDocuments": counts.deleted })
+        }
+        _ => return None,
+    };
+    let index = operation.index_uid().and_then(|uid| version.indexes.get(uid));
+    if operation.changes_documents()
+        && index.is_some_and(|index| index.settings().version_attribute.is_some())
+    {
+        details["outdatedDocuments"] = counts.outdated.into();
+    }
+    Some(details.to_string())
+}
+
 impl<'a> TaskApplier<'a> {
     pub fn apply_task(mut self) -> io::Result<TaskOutcome> {
         let Some(operation) = &self.task.operation else { return Ok(TaskOutcome::default()) };
-        let result = split_error(self.apply_operation(operation))?;
+        let result = self.run_operation(operation)?;
         let counts = result.as_ref().copied().unwrap_or_default();
-        let mut details = match operation {
-            IndexOperation::WriteDocuments { full_feed: None, .. } => {
-                json!({ "indexedDocuments": counts.indexed })
-            }
-            IndexOperation::WriteDocuments { .. } => {
-                json!({ "indexedDocuments": counts.indexed, "deletedDocuments": counts.deleted })
-            }
-            IndexOperation::DeleteIndex { .. }
-            | IndexOperation::DeleteDocumentsById { .. }
-            | IndexOperation::DeleteDocumentsByFilter { .. }
-            | IndexOperation::DeleteAllDocuments { .. } => {
-                json!({ "deletedDocuments": counts.deleted })
-            }
-            _ => return Ok(TaskOutcome { details_json: None, error: result.err() }),
-        };
-        let index = operation.index_uid().and_then(|uid| self.version.indexes.get(uid));
-        if operation.changes_documents()
-            && index.is_some_and(|index| index.settings().version_attribute.is_some())
-        {
-            details["outdatedDocuments"] = counts.outdated.into();
-        }
-        Ok(TaskOutcome { details_json: Some(details.to_string()), error: result.err() })
+        Ok(TaskOutcome {
+            details_json: format_details(self.version, operation, counts),
+            error: result.err().map(|rejection| rejection.error),
+        })
+    }
+
+    pub fn run_operation(
+        &mut self,
+        operation: &IndexOperation,
+    ) -> io::Result<Result<DocumentCounts, Rejection>> {
+        split_error(self.apply_operation(operation))
     }
 
     fn get_payload(&self) -> io::Result<&'a VerifiedPayload> {
@@ -119,9 +138,7 @@ impl<'a> TaskApplier<'a> {
                     let counts = count_all(index);
                     index.segments.clear();
                     index.metadata.totals = Default::default();
-                    if index.metadata.versions.has_stamps() {
-                        index.metadata.versions.clear_documents(&mut index.floors);
-                    }
+                    clear_versions(index);
                     Ok(counts)
                 });
             }
@@ -197,8 +214,9 @@ impl<'a> TaskApplier<'a> {
             select_version_rules(self.version.get_index(uid)?, self.version.engine_version);
         // Meilisearch names the index in every error except those of document writes.
         let is_write = matches!(self.task.operation, Some(IndexOperation::WriteDocuments { .. }));
-        let result = split_error(change(&mut index))?
-            .map_err(|error| if is_write { error } else { add_index_context(error, uid) })?;
+        let result = split_error(change(&mut index))?.map_err(|Rejection { step, error }| {
+            step.reject(if is_write { error } else { add_index_context(error, uid) })
+        })?;
         index.metadata.updated_at = self.task.enqueued_at;
         plan_merges(&mut index, self.merge_policy, &self.files.limits);
         self.version.indexes.insert(uid.to_owned(), Arc::new(index));

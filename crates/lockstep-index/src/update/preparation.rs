@@ -134,6 +134,9 @@ pub(crate) fn prepare_task(
     payload: &VerifiedPayload,
 ) -> io::Result<Option<Preparation>> {
     let index = get_target_index(version, operation);
+    if index.is_foreign() {
+        return Ok(None);
+    }
     if let IndexOperation::UpdateSettings { .. } = operation {
         let Ok(patch) = SettingsPatch::parse((*payload.bytes).as_ref()) else { return Ok(None) };
         let prepared = PreparedSettings::new(files, &index, patch.into())?;
@@ -171,8 +174,8 @@ pub(crate) fn estimate_input_bytes(
     let Some(index) = operation.index_uid().and_then(|uid| version.indexes.get(uid)) else {
         return bytes.len() as u64;
     };
-    let (index_bytes, document_count) =
-        (index.metadata.totals.document_bytes, index.document_count());
+    let totals = index.get_global_totals();
+    let (index_bytes, document_count) = (totals.document_bytes, totals.document_count);
     // The stored JSON of as many documents as the payload has occurrences of `byte`: of average
     // ones, and of the largest ones.
     let estimate_stored_bytes = |byte| {
@@ -180,7 +183,7 @@ pub(crate) fn estimate_input_bytes(
         let count =
             (memchr::memchr_iter(byte, sample).count() + 1) * bytes.len() / sample.len().max(1);
         let mean_bytes = index_bytes.min(index_bytes / document_count.max(1) * count as u64);
-        (mean_bytes, index.metadata.totals.estimate_largest_documents_bytes(count as u64))
+        (mean_bytes, totals.estimate_largest_documents_bytes(count as u64))
     };
     let estimate_cost = |(mean_bytes, max_bytes): (u64, u64), divisor: u64| {
         (mean_bytes / divisor).max((max_bytes / divisor).min(MAX_WORST_CASE_BYTES))

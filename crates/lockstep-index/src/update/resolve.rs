@@ -243,7 +243,7 @@ impl<'a> Resolver<'a> {
     ) -> Result<Decision, ResolveError> {
         let Some(upload) = self.change.get_upload() else {
             let decision = self.resolve_deletion(id, stored, result);
-            return decision.map_err(|error| ResolveError::Rejected(None, error));
+            return decision.map_err(|error| ResolveError::Rejected(Some(row), error));
         };
         let versions = &self.change.versions;
         let mut is_version_empty = versions.is_version_empty(&self.rules, document);

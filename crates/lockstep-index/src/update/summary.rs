@@ -5,16 +5,19 @@ use compact_str::CompactString;
 use lockstep_types::{ApiError, ErrorCode};
 
 use crate::limits::MAX_FIELD_COUNT;
+use crate::task_error::{FailureStep, Rejection, SelectionCounts};
 use crate::totals::TotalsDelta;
 use crate::versioning::{FloorCondition, WriteVersion};
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct DocumentCounts {
+pub(crate) struct DocumentCounts {
     pub indexed: i64,
     pub deleted: i64,
     pub outdated: i64,
     /// The documents that a deletion has removed in whole or in part.
     pub removed: i64,
+    /// Set when the change is complete.
+    pub selection: SelectionCounts,
 }
 
 #[derive(Clone, Default)]
@@ -54,10 +57,27 @@ impl ChangeSummary {
     }
 }
 
-pub(super) fn check_field_count(field_count: usize) -> Result<(), ApiError> {
+pub(super) fn check_field_count(field_count: usize) -> Result<(), Rejection> {
     if field_count <= MAX_FIELD_COUNT {
         return Ok(());
     }
     let message = format!("An index cannot contain more than {MAX_FIELD_COUNT} top-level fields.");
-    Err(ApiError::new(ErrorCode::DocumentFieldsLimitReached, message))
+    let error = ApiError::new(ErrorCode::DocumentFieldsLimitReached, message);
+    Err(FailureStep::FieldCount.reject(error))
+}
+
+pub(crate) fn check_deleted_fraction(
+    max_deleted_millionths: u32,
+    SelectionCounts { selected_count, removed_count }: SelectionCounts,
+) -> Result<(), ApiError> {
+    if removed_count * 1_000_000 <= selected_count * u64::from(max_deleted_millionths) {
+        return Ok(());
+    }
+    let message = format!(
+        "The feed would delete {removed_count} of the {selected_count} documents that it covers, \
+         which is more than the `maxDeletedFraction` of {}. Check that the file is complete, or \
+         raise the parameter.",
+        f64::from(max_deleted_millionths) / 1e6
+    );
+    Err(ApiError::new(ErrorCode::MaxDeletedFractionExceeded, message))
 }

@@ -16,7 +16,7 @@ use crate::parallel::{map_in_parallel, sort_by_unique_key};
 use crate::payload::PREFETCH_DISTANCE;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder, SortedPatches};
 use crate::storage::FileStore;
-use crate::task_error::TaskError;
+use crate::task_error::{FailureStep, SelectionCounts, TaskError};
 use crate::{IndexView, SegmentView};
 
 /// Patches that a task adds to its segments at a time, which bounds its memory.
@@ -52,19 +52,24 @@ pub(super) fn finish_change(
     selection: &[Bitmap],
     enqueued_at: TimestampMicros,
 ) -> Result<DocumentCounts, TaskError> {
-    let selected_count = selection.iter().map(Bitmap::cardinality).sum();
-    change.record_summary((files, index), summary, selected_count, enqueued_at)?;
-    correct_floors((files, index), (change, summary), enqueued_at)?;
-    Ok(summary.counts)
+    let selection = SelectionCounts {
+        selected_count: selection.iter().map(Bitmap::cardinality).sum(),
+        removed_count: summary.counts.removed as u64,
+    };
+    change.record_summary((files, index), summary, selection, enqueued_at)?;
+    correct_floors((files, index), (change, summary), selection, enqueued_at)?;
+    Ok(DocumentCounts { selection, ..summary.counts })
 }
 
 /// Adds the line of the failing row to the message.
 pub(super) fn locate_error(change: &DocumentChange, error: ResolveError) -> TaskError {
     match (error, change.get_upload()) {
         (ResolveError::Rejected(Some(row), error), Some(upload)) => {
-            upload.payload.documents.locate_error(row, error).into()
+            FailureStep::Row(row).reject(upload.payload.documents.locate_error(row, error)).into()
         }
-        (ResolveError::Rejected(_, error), _) => error.into(),
+        (ResolveError::Rejected(row, error), _) => {
+            row.map_or(FailureStep::Selection, FailureStep::Row).reject(error).into()
+        }
         (ResolveError::Local(error), _) => error.into(),
     }
 }

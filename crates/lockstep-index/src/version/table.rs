@@ -18,10 +18,17 @@ pub struct IndexTable {
     merging_uids: OrdSet<String>,
     /// The wrapping sum of `hash_index`.
     hash_sum: u128,
+    /// The wrapping sum of `hash_metadata`.
+    metadata_sum: u128,
+    /// The JSON of the local documents.
+    document_bytes: u64,
 }
 
 /// Hashes the uid, primary key, settings, documents, their order and their versions.
 fn hash_index(uid: &str, index: &IndexView) -> u128 {
+    if index.is_foreign() {
+        return 0;
+    }
     let totals = &index.metadata.totals;
     let summary = (
         (uid, index.primary_key(), index.schema.hash.as_bytes()),
@@ -33,23 +40,49 @@ fn hash_index(uid: &str, index: &IndexView) -> u128 {
     )
 }
 
+/// Hashes what all nodes of a sharded cluster know of an index. It is 0 in an unsharded one.
+pub(crate) fn hash_metadata(uid: &str, index: &IndexView) -> u128 {
+    let Some(placement) = index.get_placement() else { return 0 };
+    let summary = (uid, index.primary_key(), index.schema.hash.as_bytes(), placement);
+    twox_hash::XxHash3_128::oneshot(
+        &postcard::to_stdvec(&summary).expect("the summary has a known length"),
+    )
+}
+
 impl IndexTable {
+    /// `sign` is 1 to add and -1 to remove.
+    fn count_index(&mut self, uid: &str, index: &IndexView, sign: i64) {
+        let add_hash = |sum: u128, hash: u128| sum.wrapping_add(hash.wrapping_mul(sign as u128));
+        self.hash_sum = add_hash(self.hash_sum, hash_index(uid, index));
+        self.metadata_sum = add_hash(self.metadata_sum, hash_metadata(uid, index));
+        let byte_count = index.metadata.totals.document_bytes as i64;
+        self.document_bytes = self.document_bytes.wrapping_add_signed(sign * byte_count);
+    }
+
     pub(crate) fn insert(&mut self, uid: String, index: Arc<IndexView>) {
-        self.hash_sum = self.hash_sum.wrapping_add(hash_index(&uid, &index));
+        self.count_index(&uid, &index, 1);
         if index.pending_merges.is_empty() {
             self.merging_uids.remove(&uid);
         } else {
             self.merging_uids.insert(uid.clone());
         }
         if let Some(old) = self.indexes.insert(uid.clone(), index) {
-            self.hash_sum = self.hash_sum.wrapping_sub(hash_index(&uid, &old));
+            self.count_index(&uid, &old, -1);
+        }
+    }
+
+    /// Replaces the index `uid` by a changed copy, if it exists.
+    pub(crate) fn update_index(&mut self, uid: &str, update: impl FnOnce(&mut IndexView)) {
+        if let Some(mut index) = self.indexes.get(uid).map(|index| IndexView::clone(index)) {
+            update(&mut index);
+            self.insert(uid.to_owned(), Arc::new(index));
         }
     }
 
     pub(crate) fn remove(&mut self, uid: &str) -> Option<Arc<IndexView>> {
         let index = self.indexes.remove(uid)?;
         self.merging_uids.remove(uid);
-        self.hash_sum = self.hash_sum.wrapping_sub(hash_index(uid, &index));
+        self.count_index(uid, &index, -1);
         Some(index)
     }
 
@@ -58,7 +91,16 @@ impl IndexTable {
         self.merging_uids.iter().map(|uid| (uid, &self.indexes[uid]))
     }
 
-    pub(super) fn compute_digest(&self) -> Digest {
+    pub(crate) fn get_metadata_sum(&self) -> u128 {
+        self.metadata_sum
+    }
+
+    pub(crate) fn get_document_bytes(&self) -> u64 {
+        self.document_bytes
+    }
+
+    /// Covers the indexes of which this table has documents.
+    pub(crate) fn compute_digest(&self) -> Digest {
         Digest(blake3::hash(&self.hash_sum.to_le_bytes()).into())
     }
 }

@@ -34,16 +34,39 @@ pub(crate) fn change_version_settings(
     }
 }
 
+/// Follows the deletion of all documents.
+pub(crate) fn clear_versions(index: &mut IndexView) {
+    if index.metadata.versions.has_stamps() {
+        let has_floors = match index.get_global_facts() {
+            Some(facts) => facts.has_floors,
+            None => index.floors.iterate_entries().next().is_some(),
+        };
+        index.metadata.versions.clear_documents(&mut index.floors, has_floors);
+    }
+}
+
 /// Returns the kind of the first valid version among the `max_count` oldest documents.
 fn find_version_kind(index: &IndexView, attribute: &str, max_count: usize) -> Option<VersionKind> {
-    index.field_distribution().keys().find(|name| is_path_within(attribute, name))?;
+    match index.get_global_facts() {
+        Some(facts) => facts.version_kind,
+        None => find_oldest_version(index, attribute, max_count).map(|(_, kind)| kind),
+    }
+}
+
+/// Like `find_version_kind` for the local documents, and also returns the document's sequence.
+pub(crate) fn find_oldest_version(
+    index: &IndexView,
+    attribute: &str,
+    max_count: usize,
+) -> Option<(u64, VersionKind)> {
+    index.metadata.totals.field_counts.keys().find(|name| is_path_within(attribute, name))?;
     let runs = index.segments.iter().map(|segment| {
         segment.live().iter().map(move |ordinal| (segment.get_sequence(ordinal), segment, ordinal))
     });
     let documents =
         itertools::kmerge_by(runs, |left: &(u64, _, _), right: &(u64, _, _)| left.0 < right.0);
     let buffer = &mut Vec::new();
-    documents.take(max_count).find_map(|(_, segment, ordinal)| {
-        Some(read_version(segment.read_document(ordinal, buffer), attribute).ok()??.0)
+    documents.take(max_count).find_map(|(sequence, segment, ordinal)| {
+        Some((sequence, read_version(segment.read_document(ordinal, buffer), attribute).ok()??.0))
     })
 }

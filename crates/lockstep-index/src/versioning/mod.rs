@@ -32,11 +32,13 @@ mod write;
 
 pub(crate) use self::editor::create_case_error;
 pub(crate) use self::filter_floors::{PendingState, list_filter_paths};
-pub(crate) use self::index::{change_version_settings, select_version_rules};
+pub(crate) use self::index::{
+    change_version_settings, clear_versions, find_oldest_version, select_version_rules,
+};
 pub(crate) use self::past_state::PastState;
 pub use self::stored::validate_version;
 pub(crate) use self::stored::{
-    FloorCondition, TaskTime, VersionState, WriteVersion, parse_version, read_version,
+    FloorCondition, TaskTime, VersionKind, VersionState, WriteVersion, parse_version, read_version,
 };
 pub(crate) use self::task::{RowVersions, TaskFilters, TaskVersions};
 pub(crate) use self::transfer::restore_versions;

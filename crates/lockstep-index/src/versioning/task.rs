@@ -336,7 +336,12 @@ impl TaskFilters {
         WriteRules {
             schema: &index.schema,
             primary_key: index.primary_key().unwrap_or_default(),
-            has_dotted_keys: index.field_distribution().keys().any(|name| name.contains('.')),
+            has_dotted_keys: index
+                .metadata
+                .totals
+                .field_counts
+                .keys()
+                .any(|name| name.contains('.')),
             task_rules,
             versions: settings.version_attribute.as_deref().map(create_rules),
             filter_floors: &self.floors,

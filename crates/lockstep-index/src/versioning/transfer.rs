@@ -112,6 +112,10 @@ pub(crate) fn restore_versions(
             format!("Cannot restore versions: {cause}."),
         )
     };
+    if !index.is_whole() {
+        let message = "Versions cannot be restored into a partitioned index.";
+        return Err(ApiError::new(ErrorCode::FeatureNotSupported, message).into());
+    }
     let payload: VersionPayload =
         serde_json::from_slice(payload).map_err(|error| create_error(error.to_string()))?;
     if create_rules(index).is_none() {

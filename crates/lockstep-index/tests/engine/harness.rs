@@ -1,10 +1,15 @@
 //! An engine in a temporary directory, and builders for its tasks.
 
-use std::sync::Arc;
+#[path = "shard_oracle.rs"]
+pub mod shard_oracle;
+
+use std::sync::{Arc, Mutex};
 
 use lockstep_index::{Engine, EngineOptions, IndexView};
 use lockstep_types::*;
 use serde_json::Value;
+
+use self::shard_oracle::ShadowCluster;
 
 pub const INDEX_UID: &str = "parts";
 
@@ -71,6 +76,7 @@ pub struct TestEngine {
     pub engine: Engine,
     pub directory: tempfile::TempDir,
     options: EngineOptions,
+    shadow: Mutex<Option<ShadowCluster>>,
     /// Added to the time of each task.
     pub clock_offset: TimestampMicros,
     /// That of each batch.
@@ -91,17 +97,19 @@ impl TestEngine {
         let directory = tempfile::tempdir().unwrap();
         let engine = Engine::open(directory.path(), options.clone()).unwrap();
         assert_eq!(engine.load_committed_state().unwrap(), None);
-        Self { engine, directory, options, clock_offset: 0, engine_version: ENGINE_VERSION }
+        let shadow = Mutex::new(ShadowCluster::from_environment(&options));
+        Self { engine, directory, options, shadow, clock_offset: 0, engine_version: ENGINE_VERSION }
     }
 
     /// Opens the directory again without loading its state.
     pub fn reopen(self) -> Self {
-        let Self { engine, directory, options, clock_offset, engine_version } = self;
+        let Self { engine, directory, options, shadow, clock_offset, engine_version } = self;
         drop(engine);
         Self {
             engine: Engine::open(directory.path(), options.clone()).unwrap(),
             directory,
             options,
+            shadow,
             clock_offset,
             engine_version,
         }
@@ -128,7 +136,13 @@ impl TestEngine {
     }
 
     pub fn try_apply_batch(&self, tasks: &[Task]) -> Result<BatchResult, EngineError> {
-        self.engine.apply_batch(&self.create_batch(self.get_applied_count() as u64, tasks))
+        let batch = self.create_batch(self.get_applied_count() as u64, tasks);
+        let result = self.engine.apply_batch(&batch)?;
+        let mut shadow = self.shadow.lock().unwrap();
+        *shadow = shadow.take().and_then(|shadow| {
+            shadow.compare_batch(&batch, &result.outcomes, &*self.engine.get_version()?)
+        });
+        Ok(result)
     }
 
     /// `first_uid` is the uid of the batch and of its first task.

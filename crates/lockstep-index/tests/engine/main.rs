@@ -18,6 +18,7 @@ mod recovery;
 mod refusals;
 mod replay_model;
 mod settings;
+mod shards;
 mod substring_filters;
 mod supplier_files;
 mod version_2_filters;

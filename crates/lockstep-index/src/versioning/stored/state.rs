@@ -174,14 +174,14 @@ impl VersionState {
 
     /// Follows the deletion of all documents. Their versions end with them, so that the same rows
     /// can be loaded again. The ids that were deleted earlier keep their floors.
-    pub fn clear_documents(&mut self, floors: &mut FloorTable) {
+    pub fn clear_documents(&mut self, floors: &mut FloorTable, has_floors: bool) {
         if !self.keeps_history {
             return self.restart(floors, None);
         }
         self.generation += 1;
         self.feed_floors.clear();
         (self.min_version, self.dropped_version) = Default::default();
-        self.kind.take_if(|_| floors.iterate_entries().next().is_none());
+        self.kind.take_if(|_| !has_floors);
     }
 
     /// Makes every document start from the value of its attribute, and drops all floors.

@@ -1,0 +1,130 @@
+//! Computes the batches of a sharded cluster, and keeps each result until its decision.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lockstep_types::{
+    BatchDecision, BatchInput, BatchResult, BatchUid, IndexOperation, ShardContext, ShardReport,
+    TaskFacts, TaskUid,
+};
+
+use super::{Engine, check_next_batch, is_small_task};
+use crate::Version;
+use crate::shards::{ShardBatch, TaskReport};
+use crate::update::Preparation;
+
+/// A revision repeats at most this much of the work on the tasks before the revised one.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The work on an undecided batch. It saves time and never changes a result.
+#[derive(Default)]
+pub(super) struct ComputedBatch {
+    batch_uid: Option<BatchUid>,
+    /// A revision needs them again.
+    preparations: BTreeMap<TaskUid, Arc<Preparation>>,
+    /// The version that the batch follows, and its context without the revisions.
+    base: Option<(Arc<Version>, ShardContext)>,
+    /// The operation and the revised facts of each computed task.
+    inputs: Vec<(Option<IndexOperation>, Option<TaskFacts>)>,
+    reports: Vec<Option<TaskReport>>,
+    /// The versions after some numbers of tasks, ascending.
+    snapshots: Vec<(usize, Version)>,
+}
+
+impl Engine {
+    pub(super) fn compute_report(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+    ) -> io::Result<ShardReport> {
+        let mut computed = self.components.computed_batch.lock();
+        let update = self.components.publisher.begin_shard_batch()?;
+        let shard_batch = self.create_shard_batch(&update.base, batch, context);
+        let version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
+        let report = shard_batch.create_report(&version, computed.reports.clone());
+        update.reserve_for_decision();
+        Ok(report)
+    }
+
+    pub(super) fn stage_decision(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+        decision: &BatchDecision,
+    ) -> io::Result<BatchResult> {
+        let mut computed = self.components.computed_batch.lock();
+        let update = self.components.publisher.begin_shard_batch()?;
+        let shard_batch = self.create_shard_batch(&update.base, batch, context);
+        let mut version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
+        let position = shard_batch.apply_decision(&mut version, decision)?;
+        self.stage_version(update, version);
+        self.components.finished_batches.lock().push(std::mem::take(&mut computed));
+        Ok(BatchResult { position, outcomes: decision.result.outcomes.clone() })
+    }
+
+    fn create_shard_batch<'a>(
+        &'a self,
+        base: &'a Version,
+        batch: &'a BatchInput,
+        context: &'a ShardContext,
+    ) -> ShardBatch<'a> {
+        let (files, merge_policy) = (&self.components.files, &self.options.merge_policy);
+        ShardBatch { files, merge_policy, base, batch, context }
+    }
+
+    /// Continues from the last snapshot whose tasks have not changed.
+    fn compute_local_tasks(
+        &self,
+        computed: &mut ComputedBatch,
+        base: &Arc<Version>,
+        shard_batch: ShardBatch,
+    ) -> io::Result<Version> {
+        let ShardBatch { batch, context, .. } = shard_batch;
+        check_next_batch(base, batch)?;
+        if computed.batch_uid != Some(batch.uid) {
+            *computed = ComputedBatch { batch_uid: Some(batch.uid), ..ComputedBatch::default() };
+        }
+        let fixed_context = ShardContext { revised_tasks: BTreeMap::new(), ..context.clone() };
+        let has_same_base = (computed.base.as_ref())
+            .is_some_and(|(old, context)| Arc::ptr_eq(old, base) && *context == fixed_context);
+        if !has_same_base {
+            computed.snapshots.clear();
+        }
+        computed.base = Some((base.clone(), fixed_context));
+        let inputs = (batch.tasks.iter())
+            .map(|task| (task.operation.clone(), context.revised_tasks.get(&task.uid).cloned()));
+        let old_inputs = std::mem::replace(&mut computed.inputs, inputs.collect());
+        let pairs = old_inputs.iter().zip(&computed.inputs);
+        let unchanged_count = pairs.take_while(|(old, new)| old == new).count();
+        computed.snapshots.retain(|(task_count, _)| *task_count <= unchanged_count);
+
+        let (task_count, mut version) = match computed.snapshots.last() {
+            Some(snapshot) => snapshot.clone(),
+            None => (0, shard_batch.begin_batch()?),
+        };
+        computed.reports.truncate(task_count);
+        let mut snapshot_time = Instant::now();
+        for task in &batch.tasks[task_count..] {
+            let report = if shard_batch.is_local_task(task) {
+                if let Some(preparation) = self.components.preparer.take_preparation(task) {
+                    computed.preparations.insert(task.uid, preparation);
+                }
+                let preparation = computed.preparations.get(&task.uid).map(Arc::as_ref);
+                let is_small = is_small_task(&version, task);
+                let mut compute = || shard_batch.compute_task(&mut version, task, preparation);
+                Some(if is_small { compute()? } else { self.foreground_pool.install(compute)? })
+            } else {
+                None
+            };
+            computed.reports.push(report);
+            let task_count = computed.reports.len();
+            if task_count == batch.tasks.len() || snapshot_time.elapsed() >= SNAPSHOT_INTERVAL {
+                computed.snapshots.push((task_count, version.clone()));
+                snapshot_time = Instant::now();
+            }
+        }
+        Ok(version)
+    }
+}

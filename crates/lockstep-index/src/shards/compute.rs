@@ -1,0 +1,258 @@
+//! One shard's part of a batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use lockstep_types::{
+    BatchInput, IndexOperation, Placement, ShardContext, ShardId, ShardReport, TaskInput,
+};
+
+use super::facts::{Observation, Revision};
+use super::report::{
+    IndexReport, PartitionReport, Report, ReportHeader, TaskReport, decode, encode,
+};
+use super::split::split_version;
+use crate::storage::{FileStore, create_corruption_error};
+use crate::task_error::{FailureStep, Rejection};
+use crate::totals::{StoredTotals, TotalsChange};
+use crate::update::{Preparation, TaskApplier, format_details};
+use crate::version::{GlobalFacts, Partition, hash_metadata};
+use crate::{IndexView, MergePolicy, SettingsPatch, Version};
+
+/// A batch of a sharded cluster, and the version that it follows.
+#[derive(Clone, Copy)]
+pub(crate) struct ShardBatch<'a> {
+    pub files: &'a FileStore,
+    pub merge_policy: &'a MergePolicy,
+    pub base: &'a Version,
+    pub batch: &'a BatchInput,
+    pub context: &'a ShardContext,
+}
+
+impl ShardBatch<'_> {
+    /// Checks that the batch can follow `base`, and returns the version before its first task.
+    pub fn begin_batch(&self) -> io::Result<Version> {
+        let Self { base, batch, context, .. } = *self;
+        let shard = base.get_shard();
+        let is_own_batch = match &context.split {
+            Some(split) if shard.unwrap_or(0) == split.source => {
+                [split.source, split.target].contains(&context.shard)
+            }
+            _ => shard == Some(context.shard),
+        };
+        if !is_own_batch {
+            return Err(create_corruption_error(format!(
+                "batch {} is for shard {}, but the index state is that of shard {shard:?}",
+                batch.uid, context.shard
+            )));
+        }
+        let mut operations = batch.tasks.iter().filter_map(|task| task.operation.as_ref());
+        if batch.tasks.len() > 1
+            && (context.split.is_some()
+                || operations.clone().any(IndexOperation::changes_index_list))
+        {
+            let message = format!("a task of batch {} must be alone in its batch", batch.uid);
+            return Err(io::Error::other(message));
+        }
+        operations.try_for_each(|operation| self.check_placements(operation))?;
+        let mut version = Version { engine_version: batch.engine_version, ..base.clone() };
+        if let Some(split) = &context.split {
+            split_version(&mut version, split, context.shard);
+        }
+        Ok(version)
+    }
+
+    fn check_placements(&self, operation: &IndexOperation) -> io::Result<()> {
+        for uid in operation.list_index_uids() {
+            let logged = self.context.placements.get(uid);
+            let stored = self.base.indexes.get(uid).map_or(logged, |index| index.get_placement());
+            if logged.is_none() || logged != stored {
+                return Err(create_corruption_error(format!(
+                    "index `{uid}` has the placement {stored:?}, but batch {} has {logged:?}",
+                    self.batch.uid
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_placement(&self, uid: &str) -> &Placement {
+        &self.context.placements[uid]
+    }
+
+    /// Whether `compute_task` applies `task`. Every node applies a change of the list of indexes,
+    /// which reads only metadata.
+    pub fn is_local_task(&self, task: &TaskInput) -> bool {
+        task.operation.as_ref().is_some_and(|operation| {
+            operation.changes_index_list()
+                || (operation.index_uid())
+                    .is_some_and(|uid| self.get_placement(uid).contains(self.context.shard))
+        })
+    }
+
+    pub(super) fn create_applier<'a>(
+        &'a self,
+        version: &'a mut Version,
+        task: &'a TaskInput,
+        preparation: Option<&'a Preparation>,
+    ) -> TaskApplier<'a> {
+        TaskApplier {
+            files: self.files,
+            merge_policy: self.merge_policy,
+            version,
+            task,
+            preparation,
+        }
+    }
+
+    fn place_index(&self, version: &mut Version, uid: &str) {
+        let partition =
+            Partition { shard: self.context.shard, placement: self.get_placement(uid).clone() };
+        version.indexes.update_index(uid, |index| index.set_partition(partition));
+    }
+
+    /// Creates the index that `task` creates implicitly, whatever the outcome of the task.
+    pub(super) fn create_missing_index(&self, version: &mut Version, task: &TaskInput) {
+        let is_valid_patch = || {
+            let payload = task.payload.as_ref();
+            payload.is_some_and(|it| SettingsPatch::parse((*it.bytes).as_ref()).is_ok())
+        };
+        let is_missing = |uid: &String| !version.indexes.contains_key(uid);
+        let uid = match &task.operation {
+            Some(IndexOperation::WriteDocuments {
+                index_uid, allow_index_creation: true, ..
+            }) if is_missing(index_uid) => index_uid,
+            Some(IndexOperation::UpdateSettings { index_uid, allow_index_creation: true })
+                if is_missing(index_uid) && is_valid_patch() =>
+            {
+                index_uid
+            }
+            _ => return,
+        };
+        let index = IndexView::create_empty(task.uid, task.enqueued_at, version.engine_version);
+        version.indexes.insert(uid.clone(), Arc::new(index));
+        self.place_index(version, uid);
+    }
+
+    /// Applies a local task to this shard's documents.
+    pub fn compute_task(
+        &self,
+        version: &mut Version,
+        task: &TaskInput,
+        preparation: Option<&Preparation>,
+    ) -> io::Result<TaskReport> {
+        let operation = task.operation.as_ref().expect("a local task has an operation");
+        self.create_missing_index(version, task);
+        let revision = self.context.revised_tasks.get(&task.uid).map(|facts| decode(&facts.0));
+        let revised_inputs = match revision.transpose()? {
+            Some(Revision::Failure(error)) => {
+                return Ok(TaskReport {
+                    details_json: format_details(version, operation, Default::default()),
+                    rejection: Some(FailureStep::Task.reject(error)),
+                    ..TaskReport::default()
+                });
+            }
+            Some(Revision::Inputs(totals, facts)) => Some((*totals, facts)),
+            None => None,
+        };
+        let uid = operation.index_uid().filter(|_| !operation.changes_index_list());
+        let target = uid.and_then(|uid| Some((uid, version.indexes.get(uid)?.clone())));
+        let mut report = TaskReport::default();
+        if let Some((uid, index)) = target.as_ref().filter(|(_, index)| !index.is_whole()) {
+            let observation = Observation::new(index, operation, task.payload.as_ref());
+            let (totals, facts) = revised_inputs
+                .unwrap_or_else(|| (index.get_global_totals().into(), observation.guess_facts()));
+            let assumption_hash = observation.hash_inputs(&totals, &facts);
+            version.indexes.update_index(uid, |index| index.set_global_state(totals, facts));
+            report.partition = Some(PartitionReport { observation, assumption_hash, feed: None });
+        }
+
+        let result = self.create_applier(version, task, preparation).run_operation(operation)?;
+        let counts = result.as_ref().copied().unwrap_or_default();
+        report.details_json = format_details(version, operation, counts);
+        report.rejection = result.err();
+        if let (IndexOperation::CreateIndex { index_uid, .. }, None) =
+            (operation, &report.rejection)
+        {
+            self.place_index(version, index_uid);
+        }
+        let Some((uid, old)) = target else { return Ok(report) };
+        let change =
+            TotalsChange::compute(&old.metadata.totals, &version.indexes[uid].metadata.totals);
+        if let Some(partition) = &mut report.partition {
+            // Later tasks of the batch assume that no other partition has changed.
+            version.indexes.update_index(uid, |index| {
+                let mut totals = StoredTotals::from(index.get_global_totals());
+                totals.apply_change(&change);
+                index.set_global_state(totals, GlobalFacts::default());
+            });
+            if let IndexOperation::WriteDocuments { full_feed: Some(feed), .. } = operation {
+                let counts = match report.rejection {
+                    Some(Rejection { step: FailureStep::Floor { counts, .. }, .. }) => counts,
+                    _ => counts.selection,
+                };
+                partition.feed = Some((feed.max_deleted_millionths, counts));
+            }
+        }
+        report.totals_change = Some((uid.to_owned(), change));
+        Ok(report)
+    }
+
+    /// `version` and `tasks` are the results of all local tasks.
+    pub fn create_report(&self, version: &Version, tasks: Vec<Option<TaskReport>>) -> ShardReport {
+        let Self { base, batch, context, .. } = *self;
+        let local_tasks = batch.tasks.iter().filter(|task| self.is_local_task(task));
+        let operations = local_tasks.filter_map(|task| task.operation.as_ref());
+        let uids: BTreeSet<&str> = match context.split {
+            Some(_) => version.indexes.keys().map(String::as_str).collect(),
+            None => operations.clone().flat_map(IndexOperation::list_index_uids).collect(),
+        };
+        let changes_documents = operations.clone().any(|it| !it.changes_index_list());
+        let indexes = uids
+            .into_iter()
+            .map(|uid| (uid.to_owned(), self.create_index_report(version, uid, changes_documents)));
+        let header = ReportHeader {
+            batch_uid: batch.uid,
+            first_task_uid: batch.tasks[0].uid,
+            task_count: batch.tasks.len(),
+            involved_shards: self.list_involved_shards(),
+            metadata_sum: base.indexes.get_metadata_sum(),
+            shard_digests: base.list_shard_digests(),
+        };
+        let indexes = BTreeMap::from_iter(indexes);
+        let shard_bytes = version.indexes.get_document_bytes();
+        ShardReport {
+            shard_digest: version.indexes.compute_digest(),
+            content: encode(&Report { header, shard_bytes, indexes, tasks }),
+        }
+    }
+
+    fn create_index_report(
+        &self,
+        version: &Version,
+        uid: &str,
+        changes_documents: bool,
+    ) -> IndexReport {
+        let [old, new] = [self.base, version].map(|version| version.indexes.get(uid));
+        let [old_hash, new_hash] = [old, new].map(|it| it.map_or(0, |it| hash_metadata(uid, it)));
+        let [old_placement, new_placement] = [old, new].map(|it| it?.get_placement());
+        let [old_key, new_key] = [old, new].map(|it| it?.primary_key());
+        let is_partitioned = changes_documents && new.is_some_and(|index| !index.is_whole());
+        IndexReport {
+            hash_difference: new_hash.wrapping_sub(old_hash),
+            placement: (new_placement != old_placement).then(|| new_placement.cloned()),
+            primary_key: (new_key.filter(|_| changes_documents && new_key != old_key))
+                .map(str::to_owned),
+            old_totals: is_partitioned
+                .then(|| old.map(|index| index.get_global_totals().into()).unwrap_or_default()),
+        }
+    }
+
+    fn list_involved_shards(&self) -> BTreeSet<ShardId> {
+        let operations = self.batch.tasks.iter().filter_map(|task| task.operation.as_ref());
+        let uids = operations.flat_map(IndexOperation::list_index_uids);
+        let halves = self.context.split.iter().flat_map(|split| [split.source, split.target]);
+        uids.flat_map(|uid| self.get_placement(uid).list_shards()).chain(halves).collect()
+    }
+}

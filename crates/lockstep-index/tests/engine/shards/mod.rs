@@ -1,0 +1,4 @@
+//! Tests of sharded engines against an unsharded one.
+
+mod equivalence;
+mod generator;
