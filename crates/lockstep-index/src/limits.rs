@@ -13,3 +13,6 @@ pub const MAX_WILDCARD_PATTERN_COUNT: usize = 1000;
 
 /// Most top-level fields of a partitioned index. Its shards exchange their counts with each batch.
 pub const MAX_PARTITIONED_FIELD_COUNT: usize = 1024;
+
+/// Most bytes of the names of an index's top-level fields in a cluster with shards.
+pub const MAX_SHARDED_FIELD_NAME_BYTES: usize = 256 << 10;

@@ -273,3 +273,34 @@ pub(crate) fn release_after_readers(version: Arc<Version>) {
         std::thread::sleep(Duration::from_millis(1));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_types::{AppliedPosition, Digest};
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_version_is_kept_until_it_has_expired_and_a_successor_is_finished() {
+        let publisher = VersionPublisher::default();
+        publisher.reset_version(Some(Version::create_empty_shard(0, 2)));
+        for batch_uid in 0..=100 {
+            let position =
+                Some(AppliedPosition { batch_uid, task_uid: 0, digest: Digest([0; 32]) });
+            let update = publisher.begin_shard_batch().unwrap();
+            update.stage_version(Version { position, ..Version::create_empty_shard(0, 2) });
+        }
+        let start = Instant::now();
+        publisher.publish_batches(99);
+        let release_at = |time| {
+            publisher.release_replaced_versions(time);
+            publisher.get_version_at(100).err().flatten()
+        };
+        assert_eq!(release_at(start), Some(0..=99));
+        let later = Instant::now() + REPLACED_VERSION_LIFETIME;
+        assert_eq!(release_at(later), Some(99 - MAX_UNFINISHED_VERSION_COUNT as u64..=99));
+        publisher.set_finished_batch(97);
+        assert_eq!(release_at(start), Some(99 - MAX_UNFINISHED_VERSION_COUNT as u64..=99));
+        assert_eq!(release_at(later), Some(97..=99));
+    }
+}

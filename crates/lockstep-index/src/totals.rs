@@ -48,9 +48,7 @@ impl Totals {
                 let id_hash = hash_document_id(
                     extract_document_id(&document, primary_key).unwrap_or_default(),
                 );
-                delta.count_document(&document, 1);
-                delta.count_sequence(id_hash, segment.get_sequence(ordinal), 1);
-                delta.count_stamp(id_hash, segment.get_versions(ordinal), 1);
+                delta.count_stored(id_hash, &document, segment, ordinal);
                 on_document(document.len());
             }
         }
@@ -100,6 +98,19 @@ pub(crate) struct TotalsDelta {
 }
 
 impl TotalsDelta {
+    /// Adds `document`, which `segment` has at `ordinal`, with its sequence and its stamp.
+    pub fn count_stored(
+        &mut self,
+        id_hash: u64,
+        document: &str,
+        segment: &SegmentView,
+        ordinal: u32,
+    ) {
+        self.count_document(document, 1);
+        self.count_sequence(id_hash, segment.get_sequence(ordinal), 1);
+        self.count_stamp(id_hash, segment.get_versions(ordinal), 1);
+    }
+
     pub fn count_document(&mut self, document: &str, sign: i64) {
         self.count_content(document, sign);
         self.predicted_field_index = 0;

@@ -96,7 +96,7 @@ impl Log {
     }
 
     fn register_split(&mut self, target: ShardId) -> TaskSummary {
-        let split = ShardSplit { source: 0, target, moved_indexes: BTreeSet::new() };
+        let split = ShardSplit { source: 0, target, ..ShardSplit::default() };
         let request = SplitRequest { split, members: BTreeSet::from([format!("n{target}")]) };
         self.register_task(TaskOperation::SplitShard(request.into()))
     }

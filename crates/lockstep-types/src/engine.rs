@@ -111,6 +111,16 @@ pub trait IndexEngine: Send + Sync + 'static {
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError>;
 
+    /// Finds the documents that `shard` drops when `split` halves indexes, so that its batch need
+    /// not. Changes no state. A repeated call reads only the documents that have changed since.
+    fn prepare_split(
+        &self,
+        _split: &crate::ShardSplit,
+        _shard: ShardId,
+    ) -> Result<(), EngineError> {
+        Ok(())
+    }
+
     /// Estimates how many bytes of JSON applying a small payload reads and writes. Does no I/O.
     fn estimate_task_bytes(&self, _operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
         (*payload.bytes).as_ref().len() as u64

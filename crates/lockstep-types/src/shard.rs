@@ -57,15 +57,29 @@ impl Placement {
             *shard = target;
         }
     }
+
+    /// Gives the upper half of the range of `source` to `target`, which must have none. A range of
+    /// one hash stays as it is.
+    pub fn halve_range(&mut self, source: ShardId, target: ShardId) {
+        let Some(index) = self.list_shards().position(|shard| shard == source) else { return };
+        let start = u64::from(self.ranges[index].0);
+        let end = self.ranges.get(index + 1).map_or(1 << u32::BITS, |(hash, _)| u64::from(*hash));
+        if end - start > 1 {
+            self.ranges.insert(index + 1, (start.midpoint(end) as u32, target));
+        }
+    }
 }
 
 /// Some members of `source` become the new shard `target`, and each half drops what it no longer owns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 pub struct ShardSplit {
     pub source: ShardId,
     pub target: ShardId,
     /// `target` takes all that `source` has of these indexes.
     pub moved_indexes: BTreeSet<String>,
+    /// `target` takes half of what `source` has of these indexes, unless they are moved.
+    #[serde(default)]
+    pub halved_indexes: BTreeSet<String>,
 }
 
 /// What a task found in the whole of its index, such as the first failing row. Engine-defined.
@@ -137,5 +151,19 @@ mod tests {
         }
         assert!(counts.keys().copied().eq(placement.list_shards()));
         assert!(counts.values().all(|count| (9_700..10_300).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn halving_moves_half_of_the_ids_of_the_source_and_no_others() {
+        for source in [1, 7] {
+            let old = Placement::from_shards(&BTreeSet::from([1, 4, 7])).unwrap();
+            let mut new = old.clone();
+            new.halve_range(source, 8);
+            let ids = (0..30_000).map(|number| format!("part-{number}").into_bytes());
+            let owners = ids.map(|id| (old.find_shard(&id), new.find_shard(&id)));
+            let moves = Vec::from_iter(owners.filter(|(old, new)| old != new));
+            assert!(moves.iter().all(|owners| *owners == (source, 8)));
+            assert!((4_800..5_200).contains(&moves.len()), "{}", moves.len());
+        }
     }
 }

@@ -32,6 +32,7 @@ impl BackgroundThreads {
         let mut background = Self { components: components.clone(), threads: Vec::new() };
         background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
             components.preparer.cache.discard_expired();
+            components.split_cache.discard_expired();
             let finished_batches = std::mem::take(&mut *components.finished_batches.lock());
             drop(finished_batches);
             components.publisher.release_replaced_versions(Instant::now());

@@ -19,14 +19,14 @@ use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
     AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
     ENGINE_VERSION, EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget,
-    ShardContext, ShardId, ShardReport, TaskInput, Verdict, VerifiedPayload, WriteSet,
+    ShardContext, ShardId, ShardReport, ShardSplit, TaskInput, Verdict, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 
 use self::background::BackgroundThreads;
 use self::preparer::Preparer;
-use self::shard_batches::ComputedBatch;
+use self::shard_batches::{ComputedBatch, SplitCache};
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
 use crate::migration::TaskRules;
@@ -82,6 +82,7 @@ struct Components {
     computed_batch: Mutex<ComputedBatch>,
     /// They are freed in the background, because their preparations take milliseconds.
     finished_batches: Mutex<Vec<ComputedBatch>>,
+    split_cache: SplitCache,
     /// A failed checksum in background work. It fails batches until a scrub passes or the state is
     /// replaced.
     suspected_corruption: Mutex<Option<String>>,
@@ -121,6 +122,7 @@ impl Engine {
             merges,
             computed_batch: Mutex::default(),
             finished_batches: Mutex::default(),
+            split_cache: SplitCache::default(),
             suspected_corruption: Mutex::default(),
             files,
             publisher,
@@ -225,6 +227,7 @@ impl Engine {
             .map_err(|error| page_errors.check_count(count).err().map_or(error, EngineError::Io));
         preparer.cache.clear();
         *self.components.computed_batch.lock() = ComputedBatch::default();
+        self.components.split_cache.clear();
         *suspected_corruption.lock() = None;
         if result.is_ok() {
             // After an error, reads fail and start a scrub.
@@ -375,6 +378,13 @@ impl IndexEngine for Engine {
         result.inspect_err(|_| self.components.checkpointer.delete_unused_files())
     }
 
+    fn prepare_split(&self, split: &ShardSplit, shard: ShardId) -> Result<(), EngineError> {
+        self.run_on_newest_version(|| {
+            self.cache_split(split, shard);
+            Ok(())
+        })
+    }
+
     fn estimate_task_bytes(&self, operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
         let version = self.components.publisher.get_version().unwrap_or_default();
         estimate_input_bytes(&version, operation, payload)
@@ -500,6 +510,7 @@ impl IndexEngine for Engine {
         self.components.preparer.cache.clear();
         *self.components.computed_batch.lock() = ComputedBatch::default();
         self.components.finished_batches.lock().clear();
+        self.components.split_cache.clear();
         self.replace_state(|checkpointer| checkpointer.commit_checkpoint(None))
     }
 

@@ -6,17 +6,39 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_types::{
-    BatchDecision, BatchInput, BatchResult, BatchUid, IndexOperation, ShardContext, ShardReport,
-    TaskFacts, TaskUid,
+    BatchDecision, BatchInput, BatchResult, BatchUid, IndexOperation, ShardContext, ShardId,
+    ShardReport, ShardSplit, TaskFacts, TaskUid,
 };
+use parking_lot::Mutex;
 
-use super::{Engine, check_next_batch, is_small_task};
+use super::{Components, Engine, check_next_batch, is_small_task};
 use crate::Version;
-use crate::shards::{ShardBatch, TaskReport};
+use crate::shards::{PreparedSplit, ShardBatch, TaskReport};
 use crate::update::Preparation;
 
 /// A revision repeats at most this much of the work on the tasks before the revised one.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A prepared split keeps the files of its segments, so it is dropped this long after it last ran.
+const PREPARED_SPLIT_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The last prepared split, and the time at which it finished.
+#[derive(Default)]
+pub(super) struct SplitCache(Mutex<Option<(Arc<PreparedSplit>, Instant)>>);
+
+impl SplitCache {
+    fn get_split(&self) -> Arc<PreparedSplit> {
+        self.0.lock().as_ref().map(|(split, _)| split.clone()).unwrap_or_default()
+    }
+
+    pub fn discard_expired(&self) {
+        let _expired = self.0.lock().take_if(|(_, time)| time.elapsed() > PREPARED_SPLIT_LIFETIME);
+    }
+
+    pub fn clear(&self) {
+        let _cleared = self.0.lock().take();
+    }
+}
 
 /// The work on an undecided batch. It saves time and never changes a result.
 #[derive(Default)]
@@ -34,6 +56,18 @@ pub(super) struct ComputedBatch {
 }
 
 impl Engine {
+    pub(super) fn cache_split(&self, split: &ShardSplit, shard: ShardId) {
+        let Components { publisher, preparer, split_cache, .. } = &*self.components;
+        // The second pass reads what has changed during the first.
+        for _ in 0..2 {
+            let Some(version) = publisher.get_version() else { return };
+            let previous = split_cache.get_split();
+            let prepare = || PreparedSplit::new(&version, split, shard, &previous);
+            let prepared = Arc::new(preparer.nice_pool.install(prepare));
+            *split_cache.0.lock() = Some((prepared, Instant::now()));
+        }
+    }
+
     pub(super) fn compute_report(
         &self,
         batch: &BatchInput,
@@ -60,6 +94,9 @@ impl Engine {
         let mut version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
         let position = shard_batch.apply_decision(&mut version, decision)?;
         self.stage_version(update, version);
+        if context.split.is_some() {
+            self.components.split_cache.clear();
+        }
         self.components.finished_batches.lock().push(std::mem::take(&mut computed));
         Ok(BatchResult { position, outcomes: decision.result.outcomes.clone() })
     }
@@ -102,7 +139,11 @@ impl Engine {
 
         let (task_count, mut version) = match computed.snapshots.last() {
             Some(snapshot) => snapshot.clone(),
-            None => (0, shard_batch.begin_batch()?),
+            None if context.split.is_some() => {
+                let prepared = self.components.split_cache.get_split();
+                (0, self.foreground_pool.install(|| shard_batch.begin_batch(&prepared))?)
+            }
+            None => (0, shard_batch.begin_batch(&PreparedSplit::default())?),
         };
         computed.reports.truncate(task_count);
         let mut snapshot_time = Instant::now();

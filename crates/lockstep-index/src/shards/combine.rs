@@ -5,14 +5,14 @@ use std::io;
 
 use itertools::Itertools;
 use lockstep_types::{
-    ApiError, AppliedPosition, BatchDecision, BatchResult, ErrorCode, ShardId, ShardReport,
-    TaskFacts, TaskOutcome, Verdict,
+    ApiError, AppliedPosition, BatchDecision, BatchResult, ShardId, ShardReport, TaskFacts,
+    TaskOutcome, Verdict,
 };
 use serde_json::{Map, Value};
 
 use super::facts::{Observation, Revision};
+use super::field_limits::check_field_limits;
 use super::report::{IndexReport, MetadataChanges, Report, TaskReport, decode, encode};
-use crate::limits::MAX_PARTITIONED_FIELD_COUNT;
 use crate::storage::create_corruption_error;
 use crate::task_error::{FailureStep, SelectionCounts};
 use crate::totals::{StoredTotals, TotalsChange};
@@ -104,10 +104,11 @@ impl<'a> TaskCombiner<'a> {
             changes.for_each(|(_, part)| change.add_change(part));
             if let Some(totals) = self.totals.get_mut(uid.as_str()) {
                 check_assumptions(tasks, totals)?;
+                let old_fields = totals.get_view().field_counts.clone();
                 totals.apply_change(&change);
                 if rejections.is_empty() {
-                    let error = check_field_count(totals).err();
-                    rejections.extend(error.map(|it| FailureStep::FieldCount.reject(it)));
+                    let new_fields = totals.get_view().field_counts;
+                    rejections.extend(check_field_limits(&old_fields, new_fields, true).err());
                 }
                 let error = check_feed(tasks).err();
                 rejections.extend(error.map(|it| FailureStep::DeletedFraction.reject(it)));
@@ -134,16 +135,6 @@ fn check_assumptions(tasks: &[&TaskReport], totals: &StoredTotals) -> Result<(),
         return Ok(());
     }
     Err(Revision::Inputs(Box::new(totals.clone()), facts))
-}
-
-fn check_field_count(totals: &StoredTotals) -> Result<(), ApiError> {
-    if totals.get_view().field_counts.len() <= MAX_PARTITIONED_FIELD_COUNT {
-        return Ok(());
-    }
-    let message = format!(
-        "A partitioned index cannot contain more than {MAX_PARTITIONED_FIELD_COUNT} top-level fields."
-    );
-    Err(ApiError::new(ErrorCode::DocumentFieldsLimitReached, message))
 }
 
 /// The counts are incomplete only if an earlier step has failed.

@@ -9,10 +9,11 @@ use lockstep_types::{
 };
 
 use super::facts::{Observation, Revision};
+use super::field_limits::check_field_limits;
 use super::report::{
     IndexReport, PartitionReport, Report, ReportHeader, TaskReport, decode, encode,
 };
-use super::split::split_version;
+use super::split::{PreparedSplit, split_version};
 use crate::storage::{FileStore, create_corruption_error};
 use crate::task_error::{FailureStep, Rejection};
 use crate::totals::{StoredTotals, TotalsChange};
@@ -32,7 +33,7 @@ pub(crate) struct ShardBatch<'a> {
 
 impl ShardBatch<'_> {
     /// Checks that the batch can follow `base`, and returns the version before its first task.
-    pub fn begin_batch(&self) -> io::Result<Version> {
+    pub fn begin_batch(&self, prepared_split: &PreparedSplit) -> io::Result<Version> {
         let Self { base, batch, context, .. } = *self;
         let shard = base.get_shard();
         let is_own_batch = match &context.split {
@@ -58,7 +59,8 @@ impl ShardBatch<'_> {
         operations.try_for_each(|operation| self.check_placements(operation))?;
         let mut version = Version { engine_version: batch.engine_version, ..base.clone() };
         if let Some(split) = &context.split {
-            split_version(&mut version, split, context.shard);
+            let storage = (self.files, self.merge_policy);
+            split_version(storage, &mut version, (split, prepared_split), context.shard)?;
         }
         Ok(version)
     }
@@ -168,7 +170,16 @@ impl ShardBatch<'_> {
             report.partition = Some(PartitionReport { observation, assumption_hash, feed: None });
         }
 
-        let result = self.create_applier(version, task, preparation).run_operation(operation)?;
+        let mut result =
+            self.create_applier(version, task, preparation).run_operation(operation)?;
+        if let Some((uid, old)) = target.as_ref().filter(|(_, index)| index.is_whole()) {
+            let new_fields = version.indexes[*uid].field_distribution();
+            if let Err(rejection) = check_field_limits(old.field_distribution(), new_fields, false)
+            {
+                version.indexes.insert((*uid).to_owned(), old.clone());
+                result = Err(rejection);
+            }
+        }
         let counts = result.as_ref().copied().unwrap_or_default();
         report.details_json = format_details(version, operation, counts);
         report.rejection = result.err();

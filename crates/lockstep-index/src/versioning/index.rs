@@ -1,6 +1,9 @@
 //! Updates the version state of an index when the task rules or its settings change.
 
-use super::stored::{VersionKind, read_version};
+use std::io;
+
+use super::stored::{VersionKind, is_token_key, read_version};
+use crate::storage::FileStore;
 use crate::{IndexView, Settings, is_path_within};
 
 /// Before cluster version 3, a new `versionAttribute` takes its kind from this many of the oldest documents.
@@ -32,6 +35,17 @@ pub(crate) fn change_version_settings(
             find_version_kind(&old_index, new?, max_count)
         });
     }
+}
+
+/// Drops the floors of the ids that `is_kept` rejects.
+pub(crate) fn retain_floors(
+    files: &FileStore,
+    index: &mut IndexView,
+    is_kept: impl Fn(&str) -> bool,
+) -> io::Result<()> {
+    let old_table = std::mem::take(&mut index.floors);
+    let entries = old_table.iterate_entries().filter(|(key, _)| is_token_key(key) || is_kept(key));
+    index.floors.insert_entries(files, entries)
 }
 
 /// Follows the deletion of all documents.

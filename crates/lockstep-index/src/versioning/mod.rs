@@ -33,7 +33,8 @@ mod write;
 pub(crate) use self::editor::create_case_error;
 pub(crate) use self::filter_floors::{PendingState, list_filter_paths};
 pub(crate) use self::index::{
-    change_version_settings, clear_versions, find_oldest_version, select_version_rules,
+    change_version_settings, clear_versions, find_oldest_version, retain_floors,
+    select_version_rules,
 };
 pub(crate) use self::past_state::PastState;
 pub use self::stored::validate_version;

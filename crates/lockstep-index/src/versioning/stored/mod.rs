@@ -25,7 +25,7 @@ pub(crate) use removed_document::{OmittedNames, RemovedDocument};
 pub(crate) use stamp::Stamp;
 pub(crate) use state::{
     FloorEntry, IndexVersions, TaskTime, VersionRules, VersionState, create_time_token,
-    decode_floor, decode_floor_condition,
+    decode_floor, decode_floor_condition, is_token_key,
 };
 pub use value::validate_version;
 pub(crate) use value::{

@@ -437,6 +437,10 @@ fn format_token_key(token: u64) -> String {
     format!("\0{token:x}")
 }
 
+pub(crate) fn is_token_key(key: &str) -> bool {
+    key.starts_with('\0')
+}
+
 /// Returns a token that is not 0. A later task with the same token writes the same fields again, so
 /// it may replace the token's time.
 pub(crate) fn create_time_token(payload_hash: Digest, options: u64) -> u64 {

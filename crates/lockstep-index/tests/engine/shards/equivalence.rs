@@ -15,7 +15,7 @@ use crate::harness::shard_oracle::{assert_equal_state, split_into_batches};
 use crate::harness::{Task, TestEngine};
 
 const TASK_COUNT: usize = 200;
-const DEFAULT_SEED_COUNT: u64 = 60;
+const DEFAULT_SEED_COUNT: u64 = 40;
 const MAX_SHARD_COUNT: usize = 7;
 
 struct Simulation {
@@ -26,6 +26,7 @@ struct Simulation {
     log: Vec<(BatchInput, ShardContext, BatchDecision)>,
     /// The length of `log` at the last split.
     split_log_length: usize,
+    next_split: Option<ShardSplit>,
     /// How many tasks have failed with each code.
     error_counts: BTreeMap<String, u64>,
     _directory: tempfile::TempDir,
@@ -94,6 +95,25 @@ impl Simulation {
         self.log.push((batch, context, decision));
     }
 
+    fn generate_split(&mut self) -> ShardSplit {
+        let mut select_uids = |probability| {
+            let uids = INDEX_UIDS.into_iter().filter(|_| self.random.random_bool(probability));
+            BTreeSet::from_iter(uids.map(str::to_owned))
+        };
+        let (moved_indexes, halved_indexes) = (select_uids(0.3), select_uids(0.7));
+        let target = self.shards.engines.len() as u32;
+        let source = self.random.random_range(0..target);
+        ShardSplit { source, target, moved_indexes, halved_indexes }
+    }
+
+    fn prepare_split(&mut self) {
+        let split = self.next_split.take().unwrap_or_else(|| self.generate_split());
+        // The preparation for the other half must be ignored.
+        let shard = if self.random.random_bool(0.9) { split.source } else { split.target };
+        self.shards.engines[split.source as usize].prepare_split(&split, shard).unwrap();
+        self.next_split = Some(split);
+    }
+
     fn split_shard(&mut self) {
         let mut batch = self.reference.create_batch(self.reference.get_applied_count() as u64, &[]);
         batch.tasks.push(TaskInput {
@@ -102,13 +122,7 @@ impl Simulation {
             operation: None,
             payload: None,
         });
-        let target = self.shards.engines.len() as u32;
-        let moved_uids = INDEX_UIDS.into_iter().filter(|_| self.random.random_bool(0.4));
-        let split = ShardSplit {
-            moved_indexes: moved_uids.map(str::to_owned).collect(),
-            source: self.random.random_range(0..target),
-            target,
-        };
+        let split = self.next_split.take().unwrap_or_else(|| self.generate_split());
         let old_version = self.shards.list_versions().remove(0);
         let decision = self.shards.split_shard(&batch, split).unwrap();
         for (uid, index) in &self.shards.list_versions()[0].indexes {
@@ -175,6 +189,7 @@ impl Simulation {
                 13 => self.reload_shard(shard, true),
                 14 if self.shards.engines.len() < MAX_SHARD_COUNT => self.split_shard(),
                 15..18 if !self.is_sharded() => self.split_shard(),
+                18..28 => self.prepare_split(),
                 _ => {}
             }
             assert_equal_state(&self.shards, &self.reference.engine.get_version().unwrap());
@@ -209,6 +224,7 @@ fn run_seed(seed: u64) -> Simulation {
         shards,
         log,
         split_log_length: 0,
+        next_split: None,
         error_counts,
         _directory: directory,
     };

@@ -1,4 +1,5 @@
 //! Tests of sharded engines against an unsharded one.
 
+mod batches;
 mod equivalence;
 mod generator;
