@@ -97,7 +97,7 @@ fn check_progress(
 
 /// Succeeds when every member is fresh and current in the intended membership, and the
 /// retention floor and orphan deletion have freed every payload (F1, F2, F3).
-fn check_convergence(simulation: &Simulation) -> Result<(), String> {
+pub fn check_convergence(simulation: &Simulation) -> Result<(), String> {
     let task_count = simulation.checker.lock().get_task_count();
     let expected_members: BTreeSet<_> =
         simulation.list_members().map(|host| (&host.config.name, host.config.is_voting)).collect();

@@ -20,6 +20,8 @@ pub struct Simulation {
     pub checker: Arc<Mutex<Checker>>,
     /// The tunables that all hosts share.
     pub base_config: ClusterConfig,
+    /// Starts the client operations of each step of a scenario under load.
+    pub background_load: Option<fn(&Self)>,
 }
 
 impl Simulation {
@@ -51,6 +53,7 @@ impl Simulation {
             checker: Arc::default(),
             random,
             base_config,
+            background_load: None,
         }
     }
 
@@ -71,6 +74,7 @@ impl Simulation {
             self.checker.lock().now = self.now;
             self.hosts.iter().for_each(|host| host.clock.advance_time(STEP_DURATION));
             before_step(self);
+            self.background_load.inspect(|start_operations| start_operations(self));
             let first_index = self.random.sample_index(self.hosts.len());
             for index in (first_index..self.hosts.len()).chain(0..first_index) {
                 POSITION.set(Some((self.now, index)));

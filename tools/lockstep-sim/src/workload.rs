@@ -35,6 +35,11 @@ impl Workload {
         }
     }
 
+    #[cfg(test)]
+    pub fn with_rate(operations_per_second: f64) -> Self {
+        Self { operations_per_second, uses_fail_task: false }
+    }
+
     pub fn start_due_operations(&self, simulation: &Simulation) {
         let random = &simulation.random;
         if !random.sample_bool(self.operations_per_second * STEP_DURATION.as_secs_f64()) {

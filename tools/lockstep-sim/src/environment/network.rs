@@ -46,6 +46,8 @@ pub struct Router {
     pub conditions: LinkConditions,
     /// Pairs of source and destination between which every message is lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// Pairs of source and destination whose requests are refused, as by a firewall.
+    pub refused_links: BTreeSet<(usize, usize)>,
     /// Hosts that receive no request from another host, and still get the responses to their own.
     pub blocked_listeners: BTreeSet<usize>,
     /// The extra delay of each message, by source and destination.
@@ -70,6 +72,7 @@ impl Router {
             now: Duration::ZERO,
             conditions: LinkConditions::default(),
             blocked_links: BTreeSet::new(),
+            refused_links: BTreeSet::new(),
             blocked_listeners: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             link_losses: BTreeMap::new(),
@@ -101,6 +104,13 @@ impl Router {
         if let Message::Request { body, .. } | Message::Response { result: Ok(body), .. } = &message
         {
             (self.now, source, destination, body).hash(&mut self.hasher);
+        }
+        if self.refused_links.contains(&(source, destination))
+            && let Message::Request { responder: Some(responder), .. } = message
+        {
+            let result = Err(NetworkError::ConnectionRefused);
+            let response = Message::Response { result, responder };
+            return self.enqueue_message((source, source), false, response);
         }
         let link_loss = self.link_losses.get(&(source, destination)).copied().unwrap_or(0.0);
         let is_filtered = matches!(message, Message::Request { .. })

@@ -2,6 +2,7 @@
 //! simulated clock makes independent of the machine's load. `RUST_LOG` prints their logs.
 
 mod arrival_order;
+mod background_load;
 mod bad_sectors;
 mod client_operations;
 mod clocks;
@@ -10,6 +11,7 @@ mod disk_space;
 mod disk_trust;
 mod elections;
 mod fail_task;
+mod forks;
 mod former_voters;
 mod frozen_leader;
 mod health;
@@ -17,9 +19,11 @@ mod host_operations;
 mod identity;
 mod index_faults;
 mod latency;
+mod lost_disks;
 mod membership;
 mod new_cluster;
 mod overload;
+mod partitions;
 mod payload_fetch;
 mod peer_keys;
 mod preparations;
