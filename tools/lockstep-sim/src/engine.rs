@@ -540,7 +540,7 @@ pub fn compute_hash(content: &[u8]) -> Digest {
 }
 
 fn encode_manifest(checkpoint: &Checkpoint) -> Vec<u8> {
-    let body = encode_value(checkpoint);
+    let body = lockstep_types::encoding::encode_tagged(checkpoint);
     [&compute_hash(&body).0[..], &body].concat()
 }
 
@@ -548,7 +548,7 @@ fn decode_manifest(manifest: &[u8]) -> Result<Checkpoint, EngineError> {
     manifest
         .split_first_chunk()
         .filter(|(hash, body)| compute_hash(body).0 == **hash)
-        .and_then(|(_, body)| postcard::from_bytes(body).ok())
+        .and_then(|(_, body)| lockstep_types::encoding::decode_tagged(body).ok())
         .ok_or_else(|| EngineError::Corrupt("the manifest is corrupt".into()))
 }
 
