@@ -14,6 +14,15 @@ groups:
       - alert: LockstepWritesWaitForVoters
         expr: lockstep_waiting_for_voters == 1
         for: 30s
+      - alert: LockstepShardSuspended
+        expr: max(lockstep_suspended_shards) > 0
+        for: 30s
+      - alert: LockstepShardPending
+        expr: max(lockstep_pending_shards) > 0
+        for: 30m
+      - alert: LockstepZoneCritical
+        expr: max(lockstep_critical_zones) > 0
+        for: 30m
       - alert: LockstepDiskUnverified
         expr: lockstep_disk_unverified == 1
         for: 5m

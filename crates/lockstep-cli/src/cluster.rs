@@ -1,13 +1,18 @@
 //! The `lockstep cluster` commands that administer a running cluster.
 
 use std::io::Write;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::json;
 
 use super::status::write_status;
+use super::tasks::{TaskRequest, TaskSubmitter};
 use super::{ConnectionOptions, connect_to_node};
+
+/// How long a split is retried, for example while its members copy the shard.
+const SPLIT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -27,6 +32,20 @@ pub enum ClusterCommand {
     /// Remove a node from the cluster.
     Remove {
         name: String,
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
+    /// Turn members of a shard into a new shard, while searches and writes continue.
+    Split {
+        shard: u32,
+        /// The members that form the new shard. They must not vote.
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',', required = true)]
+        members: Vec<String>,
+        /// The indexes that the new shard takes.
+        #[arg(long = "move", value_name = "INDEX,...", value_delimiter = ',')]
+        moved_indexes: Vec<String>,
+        #[arg(long = "halve", value_name = "INDEX,...", value_delimiter = ',', hide = true)]
+        halved_indexes: Vec<String>,
         #[command(flatten)]
         connection: ConnectionOptions,
     },
@@ -88,6 +107,11 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
                     }
                 }
             }
+            for shard in report["shards"].as_array().into_iter().flatten() {
+                let [id, verified_count, count] =
+                    ["id", "verifiedCount", "memberCount"].map(|name| &shard[name]);
+                writeln!(output, "Shard {id}: {verified_count} of {count} members verified")?;
+            }
             ensure!(report["verified"] == true, "not every node was verified");
             writeln!(output, "Every node matches the log.")?;
         }
@@ -99,6 +123,23 @@ pub async fn run_cluster_command(command: ClusterCommand) -> Result<()> {
                 .call_route(Method::DELETE, &format!("/cluster/members/{encoded_name}"), None)
                 .await?;
             writeln!(output, "Removed {name}.")?;
+        }
+        ClusterCommand::Split { shard, members, moved_indexes, halved_indexes, connection } => {
+            let body = json!({
+                "shard": shard,
+                "members": members,
+                "moveIndexes": moved_indexes,
+                "halveIndexes": halved_indexes,
+            });
+            let request = TaskRequest::from_json(Method::POST, "/cluster/split".into(), &body);
+            let client = connect_to_node(connection).await?;
+            let task = TaskSubmitter::new(&client, SPLIT_RETRY_TIMEOUT).run_task(&request).await?;
+            let new_shard = &task["details"]["newShard"];
+            writeln!(
+                output,
+                "Task {} has split shard {new_shard} from shard {shard}.",
+                task["uid"]
+            )?;
         }
         ClusterCommand::TransferLeader { name, connection } => {
             let result = connect_to_node(connection)

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use comfy_table::Table;
 use indicatif::{DecimalBytes, HumanDuration};
-use lockstep_cluster::ClusterStatus;
 use lockstep_cluster::consensus::Role;
 use lockstep_cluster::replica::{ApplierPhase, CatchUpStage, ReplicaStatus};
+use lockstep_cluster::{ClusterStatus, PendingShardStatus};
 
 fn format_task_uid(uid: Option<u64>) -> String {
     uid.map_or("none".into(), |uid| uid.to_string())
@@ -38,6 +38,38 @@ fn describe_activity(replica: &ReplicaStatus) -> String {
     }
 }
 
+fn create_table<'a>(headings: impl IntoIterator<Item = &'a str>) -> Table {
+    let mut table = Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(Vec::from_iter(headings));
+    table
+}
+
+fn write_shards(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    let mut table = create_table(["SHARD", "WRITES", "FRESH MEMBERS", "DOCUMENTS", "INDEXES"]);
+    for shard in &status.node.shards {
+        let members = status.members.iter().filter(|member| member.shard == Some(shard.id));
+        let replicas = members.filter_map(|member| member.replication.replica.as_ref());
+        let fresh_count = replicas.filter(|replica| replica.has_lease).count();
+        table.add_row([
+            shard.id.to_string(),
+            if shard.is_suspended { "suspended" } else { "accepted" }.into(),
+            format!("{fresh_count} of {}", shard.members.len()),
+            DecimalBytes(shard.document_bytes).to_string(),
+            shard.index_uids.join(", "),
+        ]);
+    }
+    if !table.is_empty() {
+        writeln!(output, "{}\n", table.trim_fmt())?;
+    }
+    for PendingShardStatus { id, members, waiting_for } in &status.node.pending_shards {
+        writeln!(output, "Shard {id} ({}) is not created yet: {waiting_for}", members.join(", "))?;
+    }
+    for zone in &status.node.critical_zones {
+        writeln!(output, "The loss of zone {} would {}", zone.name, zone.describe_effect())?;
+    }
+    Ok(())
+}
+
 pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let ClusterStatus { node, members, replication, .. } = status;
     let leader = node.leader.as_deref().unwrap_or("none (writes are refused)");
@@ -49,11 +81,11 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
         format_task_uid(node.last_registered_task_uid)
     )?;
 
-    let mut table = Table::new();
-    table.load_preset(comfy_table::presets::NOTHING);
-    table.set_header([
-        "NODE",
-        "ROLE",
+    let has_shards = !node.shards.is_empty();
+    let has_zones = members.iter().any(|member| member.zone.is_some());
+    let optional_headings = [has_shards.then_some("SHARD"), has_zones.then_some("ZONE")];
+    let headings = ["NODE", "ROLE"].into_iter().chain(optional_headings.into_iter().flatten());
+    let mut table = create_table(headings.chain([
         "SAFE TO STOP",
         "APPLIED",
         "STALENESS",
@@ -62,13 +94,14 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
         "PAYLOADS",
         "DISK FREE",
         "STATE",
-    ]);
-    for member in members {
-        let mut row = vec![
-            member.name.clone(),
-            format!("{:?}", member.role).to_lowercase(),
-            format_flag(member.replication.safe_to_stop),
-        ];
+    ]));
+    let mut members_by_shard = Vec::from_iter(members);
+    members_by_shard.sort_by_key(|member| member.shard);
+    for member in members_by_shard {
+        let mut row = vec![member.name.clone(), format!("{:?}", member.role).to_lowercase()];
+        row.extend(has_shards.then(|| member.shard.map_or("-".into(), |id| id.to_string())));
+        row.extend(has_zones.then(|| member.zone.clone().unwrap_or("-".into())));
+        row.push(format_flag(member.replication.safe_to_stop));
         match &member.replication.replica {
             Some(replica) => {
                 row.extend([
@@ -97,6 +130,7 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
         table.add_row(row);
     }
     writeln!(output, "{}\n", table.trim_fmt())?;
+    write_shards(output, status)?;
 
     writeln!(
         output,

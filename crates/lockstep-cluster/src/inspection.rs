@@ -15,6 +15,7 @@ use crate::replica::{
     ReplicationStatus, get_retention_floor,
 };
 use crate::retention::RetentionPlanner;
+use crate::shard_status::can_shard_write;
 use crate::snapshot::SnapshotClient;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -128,10 +129,14 @@ impl Inspector {
             .filter(|id| durable_ids.contains(id))
             .collect();
         let members = view.members.keys().map(|id| {
-            let safe_to_stop = view.voter_sets.iter().all(|voters| {
-                voters.intersection(&healthy_ids).filter(|other| *other != id).count()
-                    > voters.len() / 2
+            let is_working = |other: &NodeId| other != id && healthy_ids.contains(other);
+            let keeps_majority = (view.voter_sets.iter())
+                .all(|voters| voters.iter().filter(|it| is_working(it)).count() > voters.len() / 2);
+            let keeps_shard = self.context.consensus.read_state(|state| {
+                let shard = state.get_node_shard(*id).filter(|_| state.is_sharded());
+                shard.is_none_or(|shard| can_shard_write(state, shard, is_working))
             });
+            let safe_to_stop = keeps_majority && keeps_shard;
             let status = MemberReplicaStatus {
                 replica: replies.remove(id).map(|reply| reply.status),
                 pinned_batch_uid: retention.members.get(id).and_then(|record| record.pin),

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{Endpoint, Priority, Runtime};
-use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, PayloadStatus, TaskState, TaskSummary};
+use lockstep_tasks::{
+    ApiKey, ApiKeyChange, ApiKeyIdentity, PayloadStatus, SplitRequest, TaskState, TaskSummary,
+};
 use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
@@ -17,7 +19,7 @@ use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StartError, open_consensus};
 use crate::leader_call::LeaderCalls;
-use crate::membership::{Membership, check_peer_releases};
+use crate::membership::{Membership, check_peer_releases, check_split};
 use crate::node_context::NodeContext;
 use crate::offset_clock::OffsetClock;
 use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
@@ -89,7 +91,7 @@ impl Node {
         register_read_barrier_service(&context);
         let writer = write::start_writer(&context, &background_tasks);
         let write_admission = WriteAdmission::start(&writer, &background_tasks);
-        let membership = Membership::start(&context, &background_tasks);
+        let membership = Membership::start(&writer, &background_tasks);
         let backups = BackupSource::start(&writer, &background_tasks);
         background_tasks.spawn_task(context.consensus.clone().run());
         background_tasks.spawn_with(&context, async |node| follow_membership(&node).await);
@@ -209,6 +211,14 @@ impl Node {
     /// out an election, but fails at once on a node that has long been without a leader.
     pub async fn pass_read_barrier(&self) -> bool {
         pass_read_barrier(&self.context).await
+    }
+
+    /// Fails unless a split task with `request` could be registered and decided now.
+    pub async fn check_split(&self, request: &SplitRequest) -> Result<(), ApiError> {
+        if !pass_read_barrier(&self.context).await {
+            return Err(self.context.leader_calls.build_no_leader_error());
+        }
+        check_split(&self.context, request).await
     }
 
     /// Removes the member `name` from the cluster (I9).

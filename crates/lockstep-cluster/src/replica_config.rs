@@ -41,6 +41,8 @@ pub struct ReplicaConfig {
     pub payload_overhead_bytes: u64,
     /// Writes get 429 while more tasks than this are unfinished.
     pub max_backlog_task_count: u64,
+    /// With shards, writes get 429 while the lowest retention floor holds this many replay records.
+    pub max_retained_task_count: u64,
     /// Writes get 429 while retained payloads exceed the retention budget by more than this.
     pub max_backlog_bytes: u64,
     /// Rate at which this node serves snapshot files, summed over all receivers.
@@ -75,6 +77,7 @@ impl Default for ReplicaConfig {
             retention_budget_bytes: None,
             payload_overhead_bytes: 4 << 10,
             max_backlog_task_count: 100_000,
+            max_retained_task_count: 1_000_000,
             max_backlog_bytes: 2 << 30,
             transfer_bytes_per_second: 256 << 20,
             replay_progress_timeout: Duration::from_secs(20),

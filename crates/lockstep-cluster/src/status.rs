@@ -2,13 +2,17 @@
 
 use futures::future::join_all;
 use lockstep_tasks::{PayloadStatus, TaskState};
-use lockstep_types::{NodeId, TaskUid};
+use lockstep_types::{NodeId, ShardId, TaskUid};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::consensus::{ClusterView, LogStatus, QuorumStatus, Role};
 use crate::replica::{MemberReplicaStatus, ReplicaStatus, ReplicationStatus};
+use crate::shard_status::{
+    CriticalZone, PendingShardStatus, ShardStatus, list_critical_zones, list_pending_shards,
+    list_shard_statuses,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]
@@ -31,6 +35,9 @@ pub struct NodeStatus {
     pub id: String,
     pub cluster_id: Option<String>,
     pub role: Role,
+    /// `None` until the node is admitted.
+    pub shard: Option<ShardId>,
+    pub zone: Option<String>,
     pub leader: Option<String>,
     pub term: u64,
     /// Rises once every member runs a release that supports a newer one.
@@ -49,6 +56,13 @@ pub struct NodeStatus {
     pub backup_age_seconds: Option<u64>,
     pub payload_store: PayloadStoreStatus,
     pub replica: ReplicaStatus,
+    /// Empty until the first split.
+    #[serde(default)]
+    pub shards: Vec<ShardStatus>,
+    #[serde(default)]
+    pub pending_shards: Vec<PendingShardStatus>,
+    #[serde(default)]
+    pub critical_zones: Vec<CriticalZone>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -59,6 +73,8 @@ pub struct MemberStatus {
     pub id: String,
     pub address: String,
     pub role: Role,
+    pub shard: Option<ShardId>,
+    pub zone: Option<String>,
     /// Whether the member has ruled out that its disk is an old image. `None` if it did not answer.
     pub is_verified: Option<bool>,
     /// The error on which writes to the member's log or task store are being retried.
@@ -122,6 +138,8 @@ impl Node {
                 name: member.name.clone(),
                 id: format!("{id:016x}"),
                 address: member.address.clone(),
+                shard: self.read_state(|state| state.get_node_shard(*id)),
+                zone: member.zone.clone(),
                 role: match get_member_role(&view, *id) {
                     Role::Follower if self.read_state(|state| is_becoming_voter(state, *id)) => {
                         Role::Learner
@@ -161,6 +179,8 @@ impl Node {
             id: format!("{:016x}", view.node_id),
             cluster_id: self.endpoint().get_cluster_id().map(|id| format!("{id:032x}")),
             role: view.role,
+            shard: self.read_state(|state| state.get_node_shard(view.node_id)),
+            zone: self.config().zone.clone(),
             leader: view.get_leader().map(|leader| leader.name.clone()),
             term: view.term,
             cluster_version: self.read_state(TaskState::cluster_version),
@@ -179,6 +199,9 @@ impl Node {
             ),
             payload_store: self.get_payload_store_status(),
             replica,
+            shards: self.read_state(list_shard_statuses),
+            pending_shards: self.read_state(list_pending_shards),
+            critical_zones: self.read_state(|state| list_critical_zones(state, view)),
         }
     }
 

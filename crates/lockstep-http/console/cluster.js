@@ -20,7 +20,9 @@ import { TimePlot } from "./plot.js";
  * @property {number} diskFreeBytes
  * @property {{totalBytes: number, completedBytes: number, remainingSeconds: number | null} | null} transfer
  *
- * @typedef {{name: string, role: string, safeToStop: boolean, storageError: string | null, replica: Replica | null}} Member
+ * @typedef {{name: string, role: string, shard: number | null, zone: string | null, safeToStop: boolean, storageError: string | null, replica: Replica | null}} Member
+ * @typedef {{id: number, members: string[], isSuspended: boolean, indexUids: string[], documentBytes: number}} Shard
+ * @typedef {{name: string, stopsAllWrites: boolean, suspendedShards: number[], lostShards: number[]}} CriticalZone
  * @typedef {{indexUids: string[], type: string, payloadBytes: number, node: string, queuedMs: number}} QueuedWrite
  *
  * @typedef {object} Cluster
@@ -32,6 +34,9 @@ import { TimePlot } from "./plot.js";
  * @property {string | null} forkedHistory
  * @property {{waitingFor: string | null, isOneRebootFromOutage: boolean}} quorum
  * @property {Member[]} members
+ * @property {Shard[]} shards
+ * @property {{id: number, members: string[], waitingFor: string}[]} pendingShards
+ * @property {CriticalZone[]} criticalZones
  * @property {QueuedWrite[]} writeQueue
  * @property {{retainedBytes: number, retentionBudgetBytes: number, blockers: Record<"batch" | "retentionFloor", string | null>}} replication
  */
@@ -39,6 +44,9 @@ import { TimePlot } from "./plot.js";
 const lagPlot = new TimePlot("Replica lag (tasks)", (count) => count.toLocaleString("en"));
 const stalenessPlot = new TimePlot("Staleness", formatDuration);
 const latencyPlot = new TimePlot("Search latency", formatDuration);
+
+/** @type {(ids: number[]) => string} */
+const formatShards = (ids) => `${ids.length === 1 ? "shard" : "shards"} ${ids.join(", ")}`;
 
 /** @type {(cluster: Cluster) => boolean} */
 function hasMajority({ members }) {
@@ -52,6 +60,10 @@ function createWriteState(cluster) {
   if (!members.length) return createBadge("warning", "this node has not joined a cluster");
   if (!hasMajority(cluster)) return createBadge("failure", "no majority: writes are refused");
   if (quorum.waitingFor) return createBadge("failure", "no verified majority: writes wait");
+  const suspendedIds = cluster.shards.filter(({ isSuspended }) => isSuspended).map(({ id }) => id);
+  if (suspendedIds.length) {
+    return createBadge("failure", `writes to ${formatShards(suspendedIds)} are refused`);
+  }
   return members.some(({ name, replica }) => name === leader && replica)
     ? createBadge("success", "writes are accepted")
     : createBadge("warning", "electing a leader: writes wait");
@@ -77,6 +89,10 @@ function createMemberState(cluster, { replica, storageError }) {
 /** @type {(cluster: Cluster) => HTMLElement} */
 function createMemberTable(cluster) {
   const details = ["Applied task", "Staleness", "Index", "Payloads", "Disk free"];
+  const hasShards = cluster.shards.length > 0;
+  const hasZones = cluster.members.some(({ zone }) => zone);
+  /** @type {(shard: string, zone: string) => string[]} */
+  const listLocation = (shard, zone) => [...(hasShards ? [shard] : []), ...(hasZones ? [zone] : [])];
   /** @type {(member: Member) => Content[]} */
   const createRow = (member) => {
     const { name, role, replica } = member;
@@ -84,6 +100,7 @@ function createMemberTable(cluster) {
     return [
       createElement("span", "name", name),
       isLeading ? createBadge("accent", "leader") : role === "learner" ? role : "voter",
+      ...listLocation(String(member.shard ?? "–"), member.zone ?? "–"),
       createMemberState(cluster, member),
       ...(replica
         ? [
@@ -95,8 +112,34 @@ function createMemberTable(cluster) {
       member.safeToStop ? "yes" : createBadge("warning", "no"),
     ];
   };
-  const headings = ["Node", "Role", "State", ...details, "Safe to stop"];
-  return createTable(headings, cluster.members.map(createRow));
+  const location = listLocation("Shard", "Zone");
+  const headings = ["Node", "Role", ...location, "State", ...details, "Safe to stop"];
+  const members = [...cluster.members].sort((left, right) => (left.shard ?? 0) - (right.shard ?? 0));
+  return createTable(headings, members.map(createRow));
+}
+
+/** @type {(cluster: Cluster) => HTMLElement} */
+function createShardTable({ shards, members }) {
+  /** @type {(shard: Shard) => Content[]} */
+  const createRow = (shard) => {
+    const freshCount = members.filter((it) => it.shard === shard.id && it.replica?.hasLease).length;
+    return [
+      createElement("span", "name", String(shard.id)),
+      shard.isSuspended ? createBadge("failure", "suspended") : createBadge("success", "accepted"),
+      `${freshCount} of ${shard.members.length}`,
+      formatBytes(shard.documentBytes),
+      createElement("div", "long-text", shard.indexUids.join(", ")),
+    ];
+  };
+  const headings = ["Shard", "Writes", "Fresh members", "Documents", "Indexes"];
+  return createTable(headings, shards.map(createRow));
+}
+
+/** @type {(zone: CriticalZone) => string} */
+function describeZoneLoss({ stopsAllWrites, suspendedShards, lostShards }) {
+  const writes = stopsAllWrites ? "all writes" : `writes to ${formatShards(suspendedShards)}`;
+  const searches = lostShards.length ? `, and searches of ${formatShards(lostShards)}` : "";
+  return `its loss would stop ${writes}${searches}`;
 }
 
 /** @type {(cluster: Cluster) => HTMLElement} */
@@ -107,6 +150,11 @@ function createNotes({ quorum, replication, writeQueue, ...cluster }) {
     ["Quorum", quorum.isOneRebootFromOutage && "one more reboot would stop writes"],
     ["Forked history", cluster.forkedHistory],
     ["Membership", cluster.membershipBlocker],
+    ...cluster.pendingShards.map(({ id, members, waitingFor }) => [
+      `Shard ${id} (${members.join(", ")}) is not created yet`,
+      waitingFor,
+    ]),
+    ...cluster.criticalZones.map((zone) => [`Zone ${zone.name}`, describeZoneLoss(zone)]),
     ["Oldest unfinished batch", blockers.batch],
     ["Retention", blockers.retentionFloor],
     ["Retained payloads", `${formatBytes(retainedBytes)} of ${formatBytes(retentionBudgetBytes)}`],
@@ -156,5 +204,7 @@ export async function renderCluster(signal) {
     ` · leader ${(hasMajority(cluster) && leader) || "none"} · term ${cluster.term}`,
     ` · last task ${cluster.lastRegisteredTaskUid ?? "none"} · as seen by ${cluster.name}`,
   );
-  setContent("content", createCard("", createMemberTable(cluster)), createNotes(cluster), plots);
+  const shardTables = cluster.shards.length ? [createShardTable(cluster)] : [];
+  const cards = [...shardTables, createMemberTable(cluster)].map((table) => createCard("", table));
+  setContent("content", ...cards, createNotes(cluster), plots);
 }

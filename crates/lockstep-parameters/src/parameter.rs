@@ -153,6 +153,8 @@ implement_for_scalars! {
     u64: Value::as_u64, "a positive integer", {"type": "integer", "minimum": 0};
     usize: |value: &Value| value.as_u64()?.try_into().ok(), "a positive integer",
         {"type": "integer", "minimum": 0};
+    u32: |value: &Value| value.as_u64()?.try_into().ok(), "a positive 32-bit integer",
+        {"type": "integer", "minimum": 0, "maximum": u32::MAX};
     f64: Value::as_f64, "a number", {"type": "number"};
 }
 

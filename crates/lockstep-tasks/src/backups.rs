@@ -40,7 +40,7 @@ impl Backups {
         self.covered_until = self.covered_until.max(update.covered_until);
         match update.pin {
             Some((id, Some(requested_uid))) => {
-                let batch_uid = retention.floor.map_or(0, |floor| floor.batch_uid + 1);
+                let batch_uid = retention.get_highest_floor().map_or(0, |uid| uid + 1);
                 let pin = self.pins.entry(id).or_insert(BackupPin { batch_uid, renewal_count: 0 });
                 pin.batch_uid = requested_uid.max(pin.batch_uid);
                 pin.renewal_count += 1;

@@ -1,7 +1,7 @@
 //! Log entries and the replies that applying them produces. They use the tagged encoding, so a new
 //! field takes `#[serde(default)]`, and its default must keep the behavior of older entries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_types::{
     ApiError, BatchResult, BatchUid, IndexOperation, NodeId, PayloadId, PayloadRef, ShardId,
@@ -219,6 +219,9 @@ pub struct UpdateRetention {
     pub members: Vec<(NodeId, Option<MemberRetention>)>,
     /// The state machine advances the floor to this batch, or as far toward it as I8 allows.
     pub floor: Option<BatchUid>,
+    /// Replaces `floor` for these shards.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_floors: BTreeMap<ShardId, BatchUid>,
     /// Ids that can no longer be registered. Has no effect on a registered id.
     pub closed_payloads: Vec<PayloadId>,
 }

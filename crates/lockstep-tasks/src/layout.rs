@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_types::{BatchUid, NodeId, ShardId, ShardSplit, TaskUid};
+use lockstep_types::{BatchUid, NodeId, ShardId, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use crate::TaskState;
+use crate::{ReplayTask, TaskState};
 
 /// The shard of a new cluster. It has the voters, and every other shard descends from it.
 pub const FIRST_SHARD: ShardId = 0;
@@ -28,14 +28,20 @@ pub struct ShardOrigin {
     pub parent: ShardId,
     /// The batch of the split. Its result is the shard's first own state.
     pub batch_uid: BatchUid,
+    pub task_uid: TaskUid,
 }
 
 /// The parameters of a split task.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SplitRequest {
-    pub split: ShardSplit,
-    /// The names of the members of `split.source` that form `split.target`.
+    pub source: ShardId,
+    /// `None` selects the shard that all of `members` wait for, or else a new id.
+    pub target: Option<ShardId>,
+    /// The names of the members of `source` that form `target`.
     pub members: BTreeSet<String>,
+    /// As in [`lockstep_types::ShardSplit`], like the next field.
+    pub moved_indexes: BTreeSet<String>,
+    pub halved_indexes: BTreeSet<String>,
 }
 
 /// A split between its registration and its decision.
@@ -86,6 +92,18 @@ impl Layout {
             self.member_shards.insert(record.name.clone(), shard);
         }
         self.records = records;
+    }
+
+    /// Follows the origins of `shard` back while their split `is_later`.
+    fn find_ancestor(
+        &self,
+        mut shard: ShardId,
+        is_later: impl Fn(&ShardOrigin) -> bool,
+    ) -> ShardId {
+        while let Some(origin) = self.origins.get(&shard).filter(|origin| is_later(origin)) {
+            shard = origin.parent;
+        }
+        shard
     }
 
     pub fn list_node_ids(&self, is_selected: impl Fn(&str) -> bool) -> BTreeSet<NodeId> {
@@ -155,13 +173,21 @@ impl TaskState {
     }
 
     /// Returns `shard`, or the ancestor whose state it had after batch `batch_uid`.
-    pub fn find_ancestor_shard(&self, mut shard: ShardId, batch_uid: BatchUid) -> ShardId {
-        while let Some(origin) = self.get_shard_origin(shard)
-            && batch_uid < origin.batch_uid
-        {
-            shard = origin.parent;
-        }
-        shard
+    pub fn find_ancestor_shard(&self, shard: ShardId, batch_uid: BatchUid) -> ShardId {
+        self.header.layout.find_ancestor(shard, |origin| batch_uid < origin.batch_uid)
+    }
+
+    /// Whether a member of `shard` reads the payload of `task`, as itself or as an ancestor.
+    pub fn is_payload_needed(&self, task: &ReplayTask, shard: ShardId) -> bool {
+        let layout = &self.header.layout;
+        task.is_payload_read_by(layout.find_ancestor(shard, |origin| task.uid < origin.task_uid))
+    }
+
+    /// Whether the node `node_id` keeps the retained payload of `task`. Every member of
+    /// [`FIRST_SHARD`] does, because it votes or may become a voter (I6).
+    pub fn is_payload_stored_by(&self, task: &ReplayTask, node_id: NodeId) -> bool {
+        (self.get_node_shard(node_id))
+            .is_some_and(|shard| shard == FIRST_SHARD || self.is_payload_needed(task, shard))
     }
 
     /// Returns the shard whose state the node `node_id` has after the started batch `batch_uid`, or

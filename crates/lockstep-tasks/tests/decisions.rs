@@ -96,8 +96,8 @@ impl Log {
     }
 
     fn register_split(&mut self, target: ShardId) -> TaskSummary {
-        let split = ShardSplit { source: 0, target, ..ShardSplit::default() };
-        let request = SplitRequest { split, members: BTreeSet::from([format!("n{target}")]) };
+        let members = BTreeSet::from([format!("n{target}")]);
+        let request = SplitRequest { target: Some(target), members, ..Default::default() };
         self.register_task(TaskOperation::SplitShard(request.into()))
     }
 

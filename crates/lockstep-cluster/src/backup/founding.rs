@@ -336,6 +336,9 @@ impl StoppedNode {
         state: &TaskState,
         HistoryEnd { unused_uid, timestamp_micros }: HistoryEnd,
     ) -> Result<TaskUid, BackupError> {
+        if state.is_sharded() || state.get_pending_split().is_some() {
+            return Err(BackupError::Unusable("a cluster with shards cannot be recovered".into()));
+        }
         self.config.validate().map_err(StartError::Config)?;
         self.config.check_cluster_version(state.cluster_version()).map_err(StartError::Config)?;
         let age_micros = self.runtime.clock.get_wall_time_micros().saturating_sub(timestamp_micros);

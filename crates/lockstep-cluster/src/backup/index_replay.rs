@@ -59,7 +59,7 @@ fn build_refusal(cause: impl std::fmt::Display) -> ApiError {
 }
 
 fn check_task_retained(state: &TaskState, uid: TaskUid) -> Result<(), ApiError> {
-    match state.retention().floor.is_some_and(|floor| floor.task_uid >= uid) {
+    match state.get_highest_floor_position().is_some_and(|floor| floor.task_uid >= uid) {
         true => Err(build_refusal(format_args!(
             "the cluster no longer retains task {uid}; raise `--retention-budget-bytes`, and retry"
         ))),

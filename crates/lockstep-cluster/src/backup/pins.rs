@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_tasks::{Command, UpdateBackups};
+use lockstep_tasks::{Command, TaskState, UpdateBackups};
 use lockstep_types::{ApiError, BatchUid, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ impl LeaderRequest for ChangeBackups {
         _deadline: Instant,
     ) -> Result<Self::Output, AttemptError> {
         node.consensus.propose(term, Command::UpdateBackups(self.0)).await?;
-        let floor = node.read_state(|state| state.retention().floor);
+        let floor = node.read_state(TaskState::get_highest_floor_position);
         Ok(floor.map_or((0, 0), |floor| (floor.batch_uid + 1, floor.task_uid + 1)))
     }
 }
@@ -48,7 +48,11 @@ pub(super) async fn run_pin_expiry(node: &NodeContext) {
         sleep(config.retention_interval).await;
         let (pins, floor, retained_bytes) = node.read_state(|state| {
             let pins = state.backups().pins.clone();
-            (pins, state.retention().floor, node.replica.retention.measure_retained_bytes(state))
+            (
+                pins,
+                state.get_highest_floor_position(),
+                node.replica.retention.measure_retained_bytes(state),
+            )
         });
         renewals
             .retain(|id, (count, _)| pins.get(id).is_some_and(|pin| pin.renewal_count == *count));

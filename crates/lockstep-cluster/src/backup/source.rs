@@ -74,6 +74,16 @@ fn build_unavailable_error(cause: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::ReplicaUnavailable, message)
 }
 
+fn refuse_shards(state: &TaskState) -> Result<(), ApiError> {
+    match state.is_sharded() || state.get_pending_split().is_some() {
+        true => Err(ApiError::new(
+            ErrorCode::FeatureNotSupported,
+            "A cluster with shards has no backups.",
+        )),
+        false => Ok(()),
+    }
+}
+
 pub struct BackupSource {
     node: Arc<NodeContext>,
     writer: Arc<Writer>,
@@ -138,6 +148,7 @@ impl BackupSource {
                 break result.map_err(build_unavailable_error)?;
             }
         };
+        self.node.read_state(refuse_shards)?;
         collect_payloads(&self.node, &mut payloads).await?;
 
         let hashed_records = records.clone();
@@ -173,12 +184,13 @@ impl BackupSource {
             return Err(build_unavailable_error("it reaches no leader"));
         }
         let mut page = self.node.read_state(|state| {
+            refuse_shards(state)?;
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
-            page
-        });
+            Ok::<_, ApiError>(page)
+        })?;
         page.cluster_id = self.node.endpoint.get_cluster_id();
         page.membership = Some(MemberList {
             log_position: self.node.consensus.get_applied(),

@@ -9,6 +9,7 @@ mod degradation;
 mod handover;
 mod links;
 mod operator;
+mod shards;
 mod version;
 mod voters;
 
@@ -19,11 +20,13 @@ use degradation::DelayMonitor;
 use handover::Watchdog;
 use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
+pub(crate) use shards::{check_split, list_awaited_splits};
 pub(crate) use version::{check_peer_releases, raise_initial_version};
 use voters::VoterChanges;
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;
+use crate::write::Writer;
 
 pub(crate) struct Membership {
     node: Arc<NodeContext>,
@@ -32,7 +35,8 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn start(node: &Arc<NodeContext>, tasks: &BackgroundTasks) -> Self {
+    pub fn start(writer: &Arc<Writer>, tasks: &BackgroundTasks) -> Self {
+        let node = &writer.node;
         let voters = VoterChanges::register(node);
         let admissions = Admissions::register(node, voters.clone());
         links::register_link_services(node);
@@ -47,6 +51,7 @@ impl Membership {
         tasks.spawn_with(node, async |node| {
             version::run_protocol_changes(&node.consensus, &node.endpoint).await
         });
+        tasks.spawn_with(writer, async |writer| shards::run_layout_changes(&writer).await);
         let delays = DelayMonitor::register(node);
         let watchdog = Watchdog::new(node, delays.clone());
         tasks.spawn_with(&delays, async |delays| delays.run_measurements().await);

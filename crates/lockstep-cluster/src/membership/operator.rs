@@ -7,6 +7,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::shards::check_removal;
 use super::voters::{VoterChanges, find_shrink_blocker};
 use crate::consensus::MembershipChange;
 use crate::leader_call::{AttemptError, LeaderRequest};
@@ -49,6 +50,7 @@ impl LeaderRequest for RemoveMember {
             let message = format!("`{}` cannot be removed yet: {blocker}.", self.name);
             return Err(AttemptError::from_bad_request(message));
         }
+        check_removal(changes, term, &self.name, &ids, deadline).await?;
         if remaining_voters != *voters {
             changes.change_voters(term, remaining_voters, false, deadline).await?;
         }

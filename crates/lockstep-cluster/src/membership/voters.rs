@@ -12,7 +12,7 @@ use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::consensus::{ClusterView, ConsensusError, MembershipChange};
+use crate::consensus::{ClusterView, ConsensusError, Member, MembershipChange};
 use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
 
@@ -24,6 +24,11 @@ impl Request for CheckFreshness {
     type Response = bool;
     const SERVICE: &'static str = "membership.check_freshness";
     const LANE: Lane = Lane::Control;
+}
+
+pub(super) async fn is_member_fresh(node: &NodeContext, member: &Member) -> bool {
+    let timeout = node.config.raft.call_timeout;
+    node.endpoint.call(&member.address, &CheckFreshness, timeout).await == Ok(true)
 }
 
 fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
@@ -194,8 +199,7 @@ impl VoterChanges {
 
     /// A voter counts toward the majority that keeps the data, so a learner first copies the index.
     async fn is_ready_to_vote(&self, view: &ClusterView, id: NodeId, log_index: u64) -> bool {
-        let (address, timeout) = (&view.members[&id].address, self.node.config.raft.call_timeout);
-        self.node.endpoint.call(address, &CheckFreshness, timeout).await == Ok(true)
+        is_member_fresh(&self.node, &view.members[&id]).await
             && self.node.replica.payload_keeper.holds_retained_state(id, log_index).await
     }
 
@@ -224,14 +228,14 @@ impl VoterChanges {
     ) -> Result<(), AttemptError> {
         // Once the change is prepared, every write needs a majority of `voters` too.
         let applied_index = self.node.consensus.confirm_leadership(term).await?;
-        self.wait_for_ready_majority(term, &voters, applied_index, deadline).await?;
+        self.wait_for_ready_voters(term, &voters, applied_index, deadline).await?;
         if !voters.contains(&self.node.consensus.get_view().node_id) {
             self.node.consensus.transfer_leadership(term, &[]).await;
             return Err(AttemptError::from_transient_cause("no other voter took over leadership"));
         }
         let command = Command::PrepareMembership { voters: Some(voters.clone()) };
         let prepared = self.node.consensus.propose(term, command).await?;
-        self.wait_for_ready_majority(term, &voters, prepared.log_index, deadline).await?;
+        self.wait_for_ready_voters(term, &voters, prepared.log_index, deadline).await?;
         Ok(self.set_voters(term, voters, keeps_removed_as_learners).await?)
     }
 
@@ -246,28 +250,41 @@ impl VoterChanges {
         self.node.consensus.change_membership(term, change).await
     }
 
-    /// Waits until a majority of `voters` has applied `log_index`, and holds a checkpoint at or
-    /// above the retention floor and every retained payload.
-    async fn wait_for_ready_majority(
+    async fn wait_for_ready_voters(
         &self,
         term: u64,
         voters: &BTreeSet<NodeId>,
         log_index: u64,
         deadline: Instant,
     ) -> Result<(), AttemptError> {
-        let wait_for_voter = |id: NodeId| async move {
+        match self.wait_for_ready_majority(term, voters, log_index, deadline).await? {
+            true => Ok(()),
+            false => Err(AttemptError::from_transient_cause(
+                "too few of the resulting voters are reachable and hold the retained data",
+            )),
+        }
+    }
+
+    /// Returns whether, by `deadline`, a majority of `ids` has applied `log_index`, and holds a
+    /// checkpoint at or above the retention floor and every payload that it must retain.
+    pub async fn wait_for_ready_majority(
+        &self,
+        term: u64,
+        ids: &BTreeSet<NodeId>,
+        log_index: u64,
+        deadline: Instant,
+    ) -> Result<bool, ConsensusError> {
+        let wait_for_member = |id: NodeId| async move {
             while !self.node.replica.payload_keeper.holds_retained_state(id, log_index).await {
                 sleep(self.node.config.raft.heartbeat_interval).await;
             }
         };
-        let waits: FuturesUnordered<_> = voters.iter().copied().map(wait_for_voter).collect();
-        let majority = waits.take(voters.len() / 2 + 1).count();
+        let waits: FuturesUnordered<_> = ids.iter().copied().map(wait_for_member).collect();
+        let majority = waits.take(ids.len() / 2 + 1).count();
         match timeout_at(deadline, self.node.consensus.run_while_leading(term, majority)).await {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) => Err(ConsensusError::NotLeader.into()),
-            Err(_) => Err(AttemptError::from_transient_cause(
-                "too few of the resulting voters are reachable and hold the retained data",
-            )),
+            Ok(Some(_)) => Ok(true),
+            Ok(None) => Err(ConsensusError::NotLeader),
+            Err(_) => Ok(false),
         }
     }
 }
@@ -275,7 +292,6 @@ impl VoterChanges {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::Member;
 
     /// Returns the founders `a`, `b` and `c` followed by joined members, with ids from 0.
     fn build_view(joined_names: &[&str], voter_count: u64) -> ClusterView {

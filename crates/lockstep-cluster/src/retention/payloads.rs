@@ -1,4 +1,4 @@
-//! Keeps the local payload store equal to the set of retained payloads: fetches what it lacks, and
+//! Fetches the retained payloads that this node must keep and lacks, and
 //! deletes orphans (I7) and payloads below the retention floor (I8).
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use lockstep_types::{NodeId, PayloadId, PayloadRef, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::replica::{ReplicaContext, ReplicaState, count_tasks, get_retention_floor};
+use crate::replica::{ReplicaContext, ReplicaState, count_tasks, get_node_retention_floor};
 use crate::snapshot::SnapshotClient;
 
 /// Bounds the time for which a scan blocks the state machine.
@@ -35,18 +35,20 @@ impl Request for RetainedStateCheck {
     const LANE: Lane = Lane::Control;
 }
 
-/// Returns the retained payloads that may have been registered before the entry at `log_index`.
-fn list_required_payloads(state: &TaskState, log_index: u64) -> Vec<PayloadId> {
+/// Returns the payloads that `node_id` keeps, and that may have been registered before the entry at
+/// `log_index`.
+fn list_required_payloads(state: &TaskState, node_id: NodeId, log_index: u64) -> Vec<PayloadId> {
     // A batch that starts after the entry and is not full takes every earlier task.
-    let covering_batch =
-        (get_retention_floor(state)..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
-            batch.log_index > log_index
-                && batch.last_task_uid - batch.first_task_uid + 1
-                    < lockstep_tasks::MAX_BATCH_TASK_COUNT
-        });
+    let first_uid = state.retention().get_highest_floor().map_or(0, |uid| uid + 1);
+    let covering_batch = (first_uid..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
+        batch.log_index > log_index
+            && batch.last_task_uid - batch.first_task_uid + 1 < lockstep_tasks::MAX_BATCH_TASK_COUNT
+    });
     let last_task_uid = covering_batch.map_or(TaskUid::MAX, |batch| batch.last_task_uid);
-    let tasks = state.get_replay_tasks_from(0).take_while(|task| task.uid <= last_task_uid);
-    tasks.filter_map(|task| Some(task.payload?.id)).collect()
+    let payloads =
+        state.list_retained_payloads(0).take_while(|(task, _)| task.uid <= last_task_uid);
+    let stored = payloads.filter(|(task, _)| state.is_payload_stored_by(task, node_id));
+    stored.map(|(_, payload)| payload.id).collect()
 }
 
 pub(crate) struct PayloadKeeper {
@@ -88,10 +90,10 @@ impl PayloadKeeper {
             return false;
         }
         let payload_ids: Option<Vec<PayloadId>> = self.context.consensus.read_state(|state| {
-            let retention_floor = get_retention_floor(state);
+            let retention_floor = get_node_retention_floor(state, node_id);
             let has_checkpoint =
                 self.state.get_progress().count_checkpoint_batches() >= retention_floor;
-            has_checkpoint.then(|| list_required_payloads(state, log_index))
+            has_checkpoint.then(|| list_required_payloads(state, node_id, log_index))
         });
         payload_ids
             .is_some_and(|ids| ids.into_iter().all(|id| self.context.payloads.contains_payload(id)))
@@ -102,10 +104,7 @@ impl PayloadKeeper {
         let permits = &Semaphore::new(CONCURRENT_LARGE_REPAIRS);
         loop {
             let mut next_task_uid = 0;
-            loop {
-                let payloads = self.list_retained_payloads(next_task_uid);
-                let Some((last_task_uid, _)) = payloads.last() else { break };
-                next_task_uid = last_task_uid + 1;
+            while let Some(payloads) = self.list_next_payloads(&mut next_task_uid) {
                 let repairs = stream::iter(payloads)
                     .map(|(task_uid, payload)| self.repair_payload(task_uid, payload, permits));
                 repairs.buffer_unordered(CONCURRENT_REPAIRS).collect::<()>().await;
@@ -115,13 +114,19 @@ impl PayloadKeeper {
         }
     }
 
-    fn list_retained_payloads(&self, first_task_uid: TaskUid) -> Vec<(TaskUid, PayloadRef)> {
+    /// Advances `next_task_uid` over some retained payloads, and returns those that this node keeps.
+    fn list_next_payloads(
+        &self,
+        next_task_uid: &mut TaskUid,
+    ) -> Option<Vec<(TaskUid, PayloadRef)>> {
+        let node_id = self.context.consensus.get_view().node_id;
         self.context.consensus.read_state(|state| {
-            let tasks = state.get_replay_tasks_from(first_task_uid);
-            tasks
-                .filter_map(|task| Some((task.uid, task.payload?)))
-                .take(RECORDS_PER_STATE_READ)
-                .collect()
+            let mut payloads = Vec::from_iter(
+                state.list_retained_payloads(*next_task_uid).take(RECORDS_PER_STATE_READ),
+            );
+            *next_task_uid = payloads.last()?.0.uid + 1;
+            payloads.retain(|(task, _)| state.is_payload_stored_by(task, node_id));
+            Some(payloads.into_iter().map(|(task, payload)| (task.uid, payload)).collect())
         })
     }
 
@@ -223,7 +228,7 @@ mod tests {
             let command = Command::StartBatch { timestamp: 0, engine_version: 2 };
             batch_indexes.push(apply_command(command));
         }
-        let count_payloads = |log_index| list_required_payloads(&state, log_index).len() as u64;
+        let count_payloads = |log_index| list_required_payloads(&state, 1, log_index).len() as u64;
         assert_eq!(count_payloads(batch_indexes[0] - 1), 2);
         assert_eq!(count_payloads(batch_indexes[0]), full + 5);
         assert_eq!(count_payloads(batch_indexes[1] - 1), full + 5, "the second batch is full");

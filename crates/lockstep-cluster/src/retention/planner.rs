@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_runtime::DiskSpace;
 use lockstep_tasks::{Command, TaskState, UpdateRetention};
-use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId};
+use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId, ShardId};
 use parking_lot::Mutex;
 
 use super::policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention};
@@ -72,13 +72,17 @@ impl RetentionPlanner {
             }
             let first_task_uid = count_tasks(self.state.get_progress().checkpoint);
             let applied_task_count = count_tasks(self.state.get_position());
+            let node_id = self.context.consensus.get_view().node_id;
             self.context.consensus.read_state(|state| {
                 // A replica that catches up takes checkpoints as it goes, so no single one writes
                 // its backlog of finished tasks.
                 let backlog_uids = applied_task_count..count_tasks(state.last_finished_position());
-                let tasks = state.get_replay_tasks_from(first_task_uid);
-                let tasks = tasks.filter(|task| !backlog_uids.contains(&task.uid));
-                let sizes_bytes = tasks.filter_map(|task| Some(task.payload?.size_bytes));
+                let shard = state.get_node_shard(node_id);
+                let payloads = state.list_retained_payloads(first_task_uid).filter(|(task, _)| {
+                    !backlog_uids.contains(&task.uid)
+                        && shard.is_none_or(|shard| state.is_payload_needed(task, shard))
+                });
+                let sizes_bytes = payloads.map(|(_, payload)| payload.size_bytes);
                 self.context.payloads.set_uncheckpointed_payloads(sizes_bytes);
             });
             tokio::time::sleep(self.context.config.retention_interval).await;
@@ -93,20 +97,27 @@ impl RetentionPlanner {
 
     /// Applies backpressure (`too_many_requests`) to a write of `payload_bytes` (0 if unknown).
     pub fn admit_write(&self, payload_bytes: u64) -> Result<(), ApiError> {
-        let (unfinished_task_count, retained_bytes) = self.context.consensus.read_state(|state| {
-            let first_uid = count_tasks(state.last_finished_position());
-            let gaps = state.skipped_task_uids().iter().filter(|gap| gap.start >= first_uid);
-            let count = state.next_task_uid()
-                - first_uid
-                - gaps.map(|gap| gap.end - gap.start).sum::<u64>();
-            (count, self.measure_retained_bytes(state))
-        });
+        let (unfinished_task_count, record_count, retained_bytes) =
+            self.context.consensus.read_state(|state| {
+                let first_uid = count_tasks(state.last_finished_position());
+                let gaps = state.skipped_task_uids().iter().filter(|gap| gap.start >= first_uid);
+                let count = state.next_task_uid()
+                    - first_uid
+                    - gaps.map(|gap| gap.end - gap.start).sum::<u64>();
+                let record_count =
+                    if state.is_sharded() { state.count_retained_tasks() } else { 0 };
+                (count, record_count, self.measure_retained_bytes(state))
+            });
         // Pins yield to the budget, so only a lagging majority retains more than that. Computing the
         // budget reads every payload's size, which most writes skip.
         let is_over_budget = retained_bytes > self.context.config.max_backlog_bytes
             && retained_bytes - self.context.config.max_backlog_bytes > self.get_retention_budget();
         let cause = if unfinished_task_count >= self.context.config.max_backlog_task_count {
             format!("{unfinished_task_count} tasks are waiting to be indexed")
+        } else if record_count >= self.context.config.max_retained_task_count {
+            format!(
+                "{record_count} tasks are retained for a shard that lacks a majority of its members"
+            )
         } else if is_over_budget {
             format!("{retained_bytes} payload bytes are waiting for a majority's checkpoints")
         } else if payload_bytes >= MIN_THROTTLED_PAYLOAD_BYTES
@@ -188,76 +199,110 @@ impl RetentionPlanner {
         let mut budgets: Vec<u64> = reports.values().map(|report| report.budget_bytes).collect();
         budgets.sort_unstable();
         let budget_bytes = *budgets.get(budgets.len() / 2)?;
-        let (input, finished_batch_count) = self.context.consensus.read_state(|state| {
-            let input = RetentionInput {
-                retention_floor: get_retention_floor(state),
-                records: state.retention().members.clone(),
-                members: view.members.keys().copied().collect(),
-                voter_sets: state
-                    .list_shards()
-                    .flat_map(|it| state.list_checkpoint_sets(it))
-                    .collect(),
-                reports,
-                first_batch_within_budget: self.find_first_batch_within_budget(state, budget_bytes),
-                pin_timeout: self.context.config.pin_timeout,
-                now: self.context.clock.get_time_micros(),
-            };
-            (input, state.next_unfinished_batch_uid())
+        let mut update = UpdateRetention::default();
+        let mut blockers = Vec::new();
+        self.context.consensus.read_state(|state| {
+            let first_batch_within_budget =
+                self.find_first_batch_within_budget(state, budget_bytes);
+            let mut records = BTreeMap::new();
+            for shard in state.list_shards() {
+                let input =
+                    self.build_input(state, view, shard, &reports, first_batch_within_budget);
+                let (plan, blocker) = plan_shard_retention(state, view, &input);
+                let floor = (plan.retention_floor > input.retention_floor)
+                    .then(|| plan.retention_floor - 1);
+                if state.is_sharded() {
+                    update.shard_floors.extend(floor.map(|floor| (shard, floor)));
+                    blockers.extend(blocker.map(|blocker| format!("in shard {shard}, {blocker}")));
+                } else {
+                    update.floor = floor;
+                    blockers.extend(blocker);
+                }
+                records.extend(plan.records);
+            }
+            let logged_records = &state.retention().members;
+            let removed_ids = logged_records.keys().filter(|id| !records.contains_key(id));
+            update.members = (records.keys().chain(removed_ids))
+                .filter(|id| logged_records.get(id) != records.get(id))
+                .map(|id| (*id, records.get(id).copied()))
+                .collect();
         });
-        let mut plan = plan_retention(&input);
-        let mut blocker = (plan.retention_floor < finished_batch_count)
-            .then(|| describe_retention_blocker(&plan, view));
-        let backup_pin = self.context.consensus.read_state(|s| s.backups().find_lowest_pin());
-        if let Some(pin) = backup_pin.filter(|pin| *pin < plan.retention_floor) {
-            (plan.retention_floor, blocker) =
-                (pin, Some(format!("batch {pin} is pinned by a backup")));
-        }
-        let queue_pin = self.context.consensus.read_state(find_write_queue_pin);
-        let queue_pin = queue_pin.map(|pin| pin.max(input.first_batch_within_budget));
-        if let Some(pin) = queue_pin.filter(|pin| *pin < plan.retention_floor) {
-            (plan.retention_floor, blocker) =
-                (pin, Some(format!("batch {pin} is pinned by a queued write")));
-        }
-        *self.blocker.lock() = blocker;
+        *self.blocker.lock() = (!blockers.is_empty()).then(|| blockers.join("; "));
+        (update != UpdateRetention::default()).then_some(update)
+    }
 
-        let removed_ids = input.records.keys().filter(|id| !plan.records.contains_key(id));
-        let members: Vec<_> = (plan.records.keys().chain(removed_ids))
-            .filter(|id| input.records.get(id) != plan.records.get(id))
-            .map(|id| (*id, plan.records.get(id).copied()))
-            .collect();
-        let retention_floor =
-            (plan.retention_floor > input.retention_floor).then(|| plan.retention_floor - 1);
-        (retention_floor.is_some() || !members.is_empty()).then(|| UpdateRetention {
-            members,
-            floor: retention_floor,
-            ..UpdateRetention::default()
-        })
+    fn build_input(
+        &self,
+        state: &TaskState,
+        view: &ClusterView,
+        shard: ShardId,
+        reports: &BTreeMap<NodeId, RetentionReport>,
+        first_batch_within_budget: BatchUid,
+    ) -> RetentionInput {
+        let retention_floor = state.get_shard_floor(shard).map_or(0, |uid| uid + 1);
+        // Pins yield before the replay records that they hold would refuse writes.
+        let holds_too_many_tasks = state.is_sharded()
+            && retention_floor == get_retention_floor(state)
+            && state.count_retained_tasks() > self.context.config.max_retained_task_count / 2;
+        let ids = view.members.keys().copied();
+        RetentionInput {
+            retention_floor,
+            records: state.retention().members.clone(),
+            members: ids.filter(|id| state.get_node_shard(*id) == Some(shard)).collect(),
+            checkpoint_sets: state.list_checkpoint_sets(shard),
+            reports: reports.clone(),
+            first_batch_within_budget: match holds_too_many_tasks {
+                true => state.next_unfinished_batch_uid(),
+                false => first_batch_within_budget,
+            },
+            pin_timeout: self.context.config.pin_timeout,
+            now: self.context.clock.get_time_micros(),
+        }
     }
 
     /// Returns the lowest retention floor at which at most `budget_bytes` of payloads are retained.
     fn find_first_batch_within_budget(&self, state: &TaskState, budget_bytes: u64) -> BatchUid {
         let overhead_bytes = self.context.config.payload_overhead_bytes;
-        let mut retention_floor = get_retention_floor(state);
         let mut retained_bytes = self.measure_retained_bytes(state);
-        while retained_bytes > budget_bytes
-            && let Some(batch) = state.get_replay_batch(retention_floor)
-        {
-            let payloads = state.get_replay_tasks(batch).filter_map(|task| task.payload);
-            retained_bytes -=
-                payloads.map(|payload| payload.size_bytes + overhead_bytes).sum::<u64>();
-            retention_floor += 1;
-        }
-        retention_floor
+        let excess_payloads = state.list_retained_payloads(0).take_while(|(_, payload)| {
+            let is_excess = retained_bytes > budget_bytes;
+            retained_bytes -= payload.size_bytes + overhead_bytes;
+            is_excess
+        });
+        let Some((task, _)) = excess_payloads.last() else { return get_retention_floor(state) };
+        let batch_uid = state.find_replay_batch(task.uid).map(|batch| batch.uid);
+        batch_uid.or(state.last_started_batch_uid()).map_or(0, |uid| uid + 1)
     }
+}
+
+/// Adds the pins of backups and queued writes, which hold every shard's floor. Also returns why the
+/// floor is behind the finished batches.
+fn plan_shard_retention(
+    state: &TaskState,
+    view: &ClusterView,
+    input: &RetentionInput,
+) -> (RetentionPlan, Option<String>) {
+    let mut plan = plan_retention(input);
+    let mut blocker = (plan.retention_floor < state.next_unfinished_batch_uid())
+        .then(|| describe_retention_blocker(&plan, view, state.is_sharded()));
+    let queue_pin = find_write_queue_pin(state).map(|pin| pin.max(input.first_batch_within_budget));
+    for (pin, holder) in
+        [(state.backups().find_lowest_pin(), "a backup"), (queue_pin, "a queued write")]
+    {
+        if let Some(pin) = pin.filter(|pin| *pin < plan.retention_floor) {
+            (plan.retention_floor, blocker) =
+                (pin, Some(format!("batch {pin} is pinned by {holder}")));
+        }
+    }
+    (plan, blocker)
 }
 
 /// The first retained batch with a task that a queued write may have to be compared with. A truncated
 /// task counts as a conflict, which refuses the write.
 fn find_write_queue_pin(state: &TaskState) -> Option<BatchUid> {
     let task_uid = state.queued_writes().filter_map(|write| write.first_unchecked_uid).min()?;
-    (get_retention_floor(state)..state.next_unfinished_batch_uid()).find(|uid| {
-        state.get_replay_batch(*uid).is_some_and(|batch| batch.last_task_uid >= task_uid)
-    })
+    let batch_uid = state.find_first_batch_from_task(task_uid)?.uid;
+    (batch_uid < state.next_unfinished_batch_uid()).then_some(batch_uid)
 }
 
 /// Returns how many of a disk's bytes or inodes pins may hold, of which payloads have `used` now.
@@ -265,10 +310,15 @@ fn compute_share(used: u64, available: u64, total: u64) -> u64 {
     (available.saturating_add(used) / 4 * 3).min(total / 4)
 }
 
-fn describe_retention_blocker(plan: &RetentionPlan, view: &ClusterView) -> String {
+fn describe_retention_blocker(
+    plan: &RetentionPlan,
+    view: &ClusterView,
+    is_sharded: bool,
+) -> String {
     let retention_floor = plan.retention_floor;
     if retention_floor >= plan.majority_batch_count {
-        return format!("no majority of the voters has checkpointed batch {retention_floor}");
+        let members = if is_sharded { "members" } else { "voters" };
+        return format!("no majority of the {members} has checkpointed batch {retention_floor}");
     }
     let pinning = plan.records.iter().filter(|(_, record)| record.pin == Some(retention_floor));
     format!(

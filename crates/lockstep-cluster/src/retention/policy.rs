@@ -1,4 +1,4 @@
-//! The leader's choice of pins and of the retention floor (I8, F1), as a pure function.
+//! The leader's choice of pins and of one shard's retention floor (I8, F1), as a pure function.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,7 +23,7 @@ pub(super) struct RetentionInput {
     pub records: BTreeMap<NodeId, MemberRetention>,
     pub members: BTreeSet<NodeId>,
     /// The retention floor needs a majority of each set (I9).
-    pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
+    pub checkpoint_sets: BTreeSet<BTreeSet<NodeId>>,
     /// Recent reports only: a silent member may have lost its checkpoint.
     pub reports: BTreeMap<NodeId, RetentionReport>,
     /// The lowest retention floor at which the retained bytes fit in the budget.
@@ -36,7 +36,7 @@ pub(super) struct RetentionInput {
 pub(super) struct RetentionPlan {
     pub retention_floor: BatchUid,
     pub records: BTreeMap<NodeId, MemberRetention>,
-    /// The number of batches that a majority of each voter set has checkpointed.
+    /// The number of batches that a majority of each set has checkpointed.
     pub majority_batch_count: u64,
 }
 
@@ -53,7 +53,7 @@ pub(super) fn get_majority_value(
 pub(super) fn plan_retention(input: &RetentionInput) -> RetentionPlan {
     let get_checkpoint = |id: &NodeId| Some(input.reports.get(id)?.checkpoint_batch_count);
     let majority_counts =
-        input.voter_sets.iter().map(|set| get_majority_value(set, get_checkpoint));
+        input.checkpoint_sets.iter().map(|set| get_majority_value(set, get_checkpoint));
     let majority_batch_count = majority_counts.min().unwrap_or(0);
     let mut records: BTreeMap<NodeId, MemberRetention> =
         input.members.iter().map(|id| (*id, update_record(input, *id))).collect();
@@ -111,7 +111,7 @@ mod tests {
             )]
             .into(),
             members: [1, 2, 3].into(),
-            voter_sets: [[1, 2, 3].into()].into(),
+            checkpoint_sets: [[1, 2, 3].into()].into(),
             reports: (1..).zip(checkpoints.map(create_report)).collect(),
             first_batch_within_budget: 0,
             pin_timeout: PIN_TIMEOUT,
@@ -179,7 +179,10 @@ mod tests {
 
     #[test]
     fn floor_needs_a_majority_of_the_prepared_voters() {
-        let voter_sets = [[1, 2, 3].into(), [1, 3, 4].into()].into();
-        assert_eq!(plan_with([30, 20], |input| input.voter_sets = voter_sets).retention_floor, 5);
+        let checkpoint_sets = [[1, 2, 3].into(), [1, 3, 4].into()].into();
+        assert_eq!(
+            plan_with([30, 20], |input| input.checkpoint_sets = checkpoint_sets).retention_floor,
+            5
+        );
     }
 }

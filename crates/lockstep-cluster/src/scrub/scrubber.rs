@@ -189,8 +189,12 @@ impl Scrubber {
     }
 
     async fn scrub_payloads(&self) -> Result<(), String> {
-        let payloads: Vec<PayloadRef> =
-            self.context.consensus.read_state(|state| state.retained_payloads().copied().collect());
+        let node_id = self.context.consensus.get_view().node_id;
+        let payloads: Vec<PayloadRef> = self.context.consensus.read_state(|state| {
+            let payloads = state.list_retained_payloads(0);
+            let stored = payloads.filter(|(task, _)| state.is_payload_stored_by(task, node_id));
+            stored.map(|(_, payload)| payload).collect()
+        });
         let mut result = Ok(());
         for payload in payloads {
             match self.context.payloads.scrub_payload(payload).await {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use lockstep_parameters::{Fields, Parameters};
-use lockstep_types::{ErrorCode, TaskUid};
+use lockstep_types::{ErrorCode, ShardId, TaskUid};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::json;
@@ -35,16 +35,27 @@ pub(super) struct StateDigest {
 #[serde(rename_all = "camelCase")]
 struct MemberVerification {
     name: String,
+    shard: Option<ShardId>,
     last_applied_task_uid: Option<TaskUid>,
     digest: Option<String>,
     error: Option<String>,
 }
 
 #[derive(Serialize, JsonSchema)]
+#[serde(rename_all = "camelCase")]
+struct ShardVerification {
+    id: ShardId,
+    member_count: usize,
+    verified_count: usize,
+}
+
+#[derive(Serialize, JsonSchema)]
 pub(super) struct Verification {
-    /// Whether no member has an `error`.
+    /// Whether every shard has a member, and no member has an `error`.
     verified: bool,
     members: Vec<MemberVerification>,
+    /// Empty until the first split.
+    shards: Vec<ShardVerification>,
 }
 
 #[derive(Default)]
@@ -139,14 +150,22 @@ pub(super) async fn verify_replicas(api: &Api, _: &mut Request, _: &Access) -> A
             let position = result.as_ref().ok().copied().flatten();
             MemberVerification {
                 name: member.name.clone(),
+                shard: member.shard,
                 last_applied_task_uid: position.map(|position| position.task_uid),
                 digest: position.map(|position| position.digest.to_string()),
                 error: result.err(),
             }
         })
         .collect();
-    let verified = !members.is_empty() && members.iter().all(|member| member.error.is_none());
-    respond_ok(&Verification { verified, members })
+    let shards = Vec::from_iter(status.node.shards.iter().map(|shard| {
+        let members = members.iter().filter(|member| member.shard == Some(shard.id));
+        let verified_count = members.clone().filter(|member| member.error.is_none()).count();
+        ShardVerification { id: shard.id, member_count: members.count(), verified_count }
+    }));
+    let verified = !members.is_empty()
+        && members.iter().all(|member| member.error.is_none())
+        && shards.iter().all(|shard| shard.member_count > 0);
+    respond_ok(&Verification { verified, members, shards })
 }
 
 pub(super) async fn remove_member(api: &Api, request: &mut Request, _: &Access) -> ApiResult {

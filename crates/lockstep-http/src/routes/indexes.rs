@@ -2,21 +2,23 @@
 
 use std::collections::BTreeSet;
 
+use lockstep_cluster::TaskRequest;
 use lockstep_index::IndexView;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::TaskOperation;
-use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
+use lockstep_types::{ErrorCode, IndexOperation, IndexSwap, ShardId};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::json;
 
+use super::shards::check_index_shards;
 use crate::Api;
 use crate::auth::Access;
 use crate::parameters::Pagination;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error};
 use crate::timestamp::{DateTimeText, format_timestamp};
-use crate::write::submit_task;
+use crate::write::{submit_request, submit_task};
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename = "Index", rename_all = "camelCase")]
@@ -31,6 +33,7 @@ pub(super) struct IndexObject {
 pub(super) struct IndexCreation {
     uid: String,
     primary_key: Option<String>,
+    shards: Option<Vec<ShardId>>,
 }
 
 impl Parameters for IndexCreation {
@@ -39,6 +42,9 @@ impl Parameters for IndexCreation {
             .add("uid", &mut self.uid, ErrorCode::InvalidIndexUid)
             .require(ErrorCode::MissingIndexUid);
         fields.add("primaryKey", &mut self.primary_key, ErrorCode::InvalidIndexPrimaryKey);
+        fields
+            .add("shards", &mut self.shards, ErrorCode::BadRequest)
+            .describe("The shards that hold the index. With several, it is partitioned.");
     }
 }
 
@@ -109,11 +115,16 @@ pub(super) fn parse_get_index(_: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
 }
 
 pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let IndexCreation { uid: index_uid, primary_key } = request.read_parameters().await?;
+    let IndexCreation { uid: index_uid, primary_key, shards } = request.read_parameters().await?;
     access.check_body_index_uid(&index_uid)?;
-    let details = json!({"primaryKey": primary_key});
-    let operation = IndexOperation::CreateIndex { index_uid, primary_key };
-    submit_task(api, request, TaskOperation::Index(operation), None, details).await
+    let requested_shards = shards.map(|shards| check_index_shards(api, shards)).transpose()?;
+    let mut details = json!({"primaryKey": primary_key});
+    if let Some(shards) = &requested_shards {
+        details["shards"] = json!(shards);
+    }
+    let operation = TaskOperation::Index(IndexOperation::CreateIndex { index_uid, primary_key });
+    let task = TaskRequest { requested_shards, ..TaskRequest::new(operation) };
+    submit_request(api, request, task, None, details).await
 }
 
 pub(super) async fn update_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {

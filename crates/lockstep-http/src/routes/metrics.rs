@@ -23,6 +23,7 @@ pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     register_http_metrics(&mut registry, api);
     register_node_metrics(&mut registry, &status);
     register_member_metrics(&mut registry, api, &status);
+    register_shard_metrics(&mut registry, &status);
     register_handover_metrics(&mut registry, api);
     register_task_metrics(&mut registry, api, &status);
     register_index_metrics(&mut registry, api);
@@ -128,6 +129,32 @@ fn register_member_metrics(registry: &mut Registry, api: &Api, status: &NodeStat
         }
         registry.register(name, help, gauges);
     }
+}
+
+#[rustfmt::skip]
+fn register_shard_metrics(registry: &mut Registry, status: &NodeStatus) {
+    type Gauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
+    let [members, suspended, indexes, bytes]: [Gauges; 4] = Default::default();
+    for shard in &status.shards {
+        let labels = [("shard", shard.id.to_string())];
+        members.get_or_create(&labels).set(shard.members.len() as u64);
+        suspended.get_or_create(&labels).set(shard.is_suspended.into());
+        indexes.get_or_create(&labels).set(shard.index_uids.len() as u64);
+        bytes.get_or_create(&labels).set(shard.document_bytes);
+    }
+    let suspended_count = status.shards.iter().filter(|shard| shard.is_suspended).count();
+    for (name, help, count) in [
+        ("suspended_shards", "Shards whose writes are refused", suspended_count),
+        ("pending_shards", "Shards whose members wait for their creation", status.pending_shards.len()),
+        ("critical_zones", "Zones whose loss would stop writes or a shard", status.critical_zones.len()),
+    ] {
+        registry.register(name, help, ConstGauge::new(count as i64));
+    }
+    registry.register("own_shard", "The node's shard, or -1", ConstGauge::new(status.shard.map_or(-1, i64::from)));
+    registry.register("shard_members", "Members of the shard", members);
+    registry.register("shard_suspended", "1 while writes to the shard are refused", suspended);
+    registry.register("shard_indexes", "Indexes that the shard holds whole or in part", indexes);
+    registry.register("shard_document_bytes", "Size of the shard's documents as JSON", bytes);
 }
 
 fn register_handover_metrics(registry: &mut Registry, api: &Api) {

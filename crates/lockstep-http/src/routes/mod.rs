@@ -12,6 +12,7 @@ mod keys;
 mod metrics;
 mod search;
 mod settings;
+mod shards;
 mod stats;
 mod table;
 mod task_filter;
@@ -299,6 +300,9 @@ fn add_cluster_routes(table: &mut RouteTable) {
     table.add("DELETE /cluster/members/{name}", ClusterUpdate, call!(cluster::remove_member))
         .with_summary("Remove a member")
         .with_status(StatusCode::NO_CONTENT);
+    table.add("POST /cluster/split", ClusterUpdate, call!(shards::split_shard))
+        .with_task("Turn members of a shard into a new shard, and move indexes to it")
+        .with_body::<shards::ShardSplit>();
     table.add("POST /cluster/transfer-leader", ClusterUpdate, call!(cluster::transfer_leadership))
         .with_summary("Move leadership to `target`, or to the most up-to-date voter")
         .with_body::<cluster::LeaderTransfer>()

@@ -24,7 +24,7 @@ use self::batching::{fail_task, finish_batches, start_batch, start_sharded_batch
 use self::decisions::{decide_batch, revise_task, suspend_shard};
 use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
-pub use self::splits::SHARDS_VERSION;
+pub use self::splits::{SHARDS_VERSION, SplitBlocker};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
 use crate::layout::Layout;
@@ -114,8 +114,9 @@ pub struct TaskState {
     pub(crate) write_queue: WriteQueue,
     /// By index uid.
     pub(crate) placements: Table<String, Placement>,
-    /// Derived from `replay_tasks`, like `retained_payload_bytes`.
+    /// Derived from `replay_tasks` and the floors, like the next two fields.
     pub(crate) retained_payloads: BTreeMap<PayloadId, PayloadRef>,
+    pub(crate) retained_payload_task_uids: BTreeSet<TaskUid>,
     pub(crate) retained_payload_bytes: u64,
 }
 

@@ -1,15 +1,15 @@
 //! Everything that callers read from the state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lockstep_types::{
     ApiError, AppliedPosition, BatchUid, NodeId, PayloadId, PayloadRef, TaskUid, TimestampMicros,
 };
 
 use crate::{
-    ApiKey, Batch, BatchListing, IdempotencyKey, LeaderTime, LogPosition, MemberRetention, Page,
-    PageRequest, PayloadStatus, QueuedWrite, ReplayBatch, ReplayTask, RequestId, Retention, Task,
-    TaskFilter, TaskState, TaskSummary,
+    ApiKey, Batch, BatchListing, IdempotencyKey, LeaderTime, LogPosition, Page, PageRequest,
+    PayloadStatus, QueuedWrite, ReplayBatch, ReplayTask, RequestId, Retention, Task, TaskFilter,
+    TaskState, TaskSummary,
 };
 
 /// From this cluster version on, each API key has its own space of idempotency keys.
@@ -161,11 +161,6 @@ impl TaskState {
         &self.header.retention
     }
 
-    /// The last batch that a member of `shard` cannot replay, and must have in its checkpoint.
-    pub fn get_shard_floor(&self, _shard: lockstep_types::ShardId) -> Option<BatchUid> {
-        self.header.retention.floor.map(|floor| floor.batch_uid)
-    }
-
     pub fn retained_payloads(
         &self,
     ) -> impl DoubleEndedIterator<Item = &PayloadRef> + ExactSizeIterator {
@@ -202,27 +197,6 @@ impl TaskState {
     /// intended voters of a prepared change.
     pub fn get_required_voter_sets(&self) -> BTreeSet<BTreeSet<NodeId>> {
         self.header.voter_sets.iter().chain(&self.header.intended_voters).cloned().collect()
-    }
-
-    /// The highest floor that I8 allows if the members' records are `members`.
-    pub fn compute_max_floor(
-        &self,
-        members: &BTreeMap<NodeId, MemberRetention>,
-    ) -> Option<BatchUid> {
-        let mut floor = self.header.last_finished_position?.batch_uid;
-        for voters in self.list_shards().flat_map(|shard| self.list_checkpoint_sets(shard)) {
-            let mut checkpoints: Vec<_> = voters
-                .iter()
-                .map(|id| members.get(id).and_then(|member| member.checkpoint))
-                .collect();
-            checkpoints.sort_unstable_by(|left, right| right.cmp(left));
-            floor = floor.min((*checkpoints.get(voters.len() / 2)?)?);
-        }
-        let member_pins = members.values().filter_map(|member| member.pin);
-        for pin in member_pins.chain(self.header.backups.find_lowest_pin()) {
-            floor = floor.min(pin.checked_sub(1)?);
-        }
-        Some(floor)
     }
 
     /// All keys, ordered by uid.

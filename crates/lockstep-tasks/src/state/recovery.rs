@@ -54,10 +54,9 @@ impl TaskState {
         task.has_failed || self.get_task(task.uid).is_some_and(|task| task.error.is_some())
     }
 
-    /// The retained batch of task `uid`. The cost grows with the number of later batches.
+    /// The retained batch of task `uid`.
     pub fn find_replay_batch(&self, uid: TaskUid) -> Option<&ReplayBatch> {
-        let batch = self.replay_batches.values().rev().find(|batch| batch.first_task_uid <= uid);
-        batch.filter(|batch| uid <= batch.last_task_uid)
+        self.find_first_batch_from_task(uid).filter(|batch| batch.first_task_uid <= uid)
     }
 
     /// The uid that the next registered task gets.
@@ -109,7 +108,7 @@ impl TaskState {
             let task = self.replay_tasks.get_mut(uid).expect("`uids` are retained");
             task.is_failed_by_operator |= task.operation.take().is_some();
             if let Some(payload) = task.payload.take() {
-                release_payload(self, payload);
+                release_payload(self, *uid, payload);
             }
         }
         while let Some(position) = self.header.last_finished_position
@@ -166,7 +165,7 @@ impl TaskState {
         }
         if let Some(payload) = replay.payload {
             self.header.term = payload.id.term.max(self.header.term);
-            retain_payload(self, payload);
+            retain_payload(self, replay.uid, payload);
         }
         // The restored cluster may use the terms of the archive again.
         self.replay_tasks.insert(replay.uid, ReplayTask { arrival: None, ..replay });
@@ -233,7 +232,7 @@ impl TaskState {
         {
             let (uid, payload) = (*uid, task.payload);
             self.replay_tasks.remove(&uid);
-            payload.into_iter().for_each(|payload| release_payload(self, payload));
+            payload.into_iter().for_each(|payload| release_payload(self, uid, payload));
             if uids.contains(&uid) && self.get_task(uid).is_some() {
                 recorded_uids.add(uid);
             }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::api_keys::check_authorizing_key;
 use super::retention::{close_payload_id, retain_payload};
-use super::splits::{begin_split, check_requested_shards, check_split};
+use super::splits::check_requested_shards;
 use crate::{
     ArrivalBound, LeaderTime, PayloadStatus, RegisterTask, ReplayTask, Reply, Task, TaskArrival,
     TaskFilter, TaskOperation, TaskState, TaskStatus, TaskSummary,
@@ -73,7 +73,7 @@ pub(super) fn register_task(
         record.authorizing_key.as_ref(),
     )?;
     if let TaskOperation::SplitShard(request) = &record.operation {
-        check_split(state, request)?;
+        state.check_split(request)?;
     }
     if let Some(shards) = &record.requested_shards {
         check_requested_shards(state, shards)?;
@@ -105,8 +105,8 @@ pub(super) fn register_task(
             (None, Some(details_patch))
         }
         TaskOperation::SplitShard(request) => {
-            let details_patch = begin_split(state, uid, &request);
-            split = Some(Box::new(request.split));
+            let (resolved_split, details_patch) = state.begin_split(uid, *request);
+            split = Some(Box::new(resolved_split));
             (None, Some(details_patch))
         }
     };
@@ -139,7 +139,7 @@ pub(super) fn register_task(
     }
     state.tasks.insert(task);
     if let Some(payload) = record.payload {
-        retain_payload(state, payload);
+        retain_payload(state, uid, payload);
     }
     let arrival = record_arrival(state, record.latest_arrival);
     state.replay_tasks.insert(

@@ -13,41 +13,69 @@ pub const SHARDS_VERSION: u32 = 4;
 /// With fewer members, the loss of one stops a shard's writes.
 const FAULT_TOLERANT_MEMBER_COUNT: usize = 3;
 
-fn join_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
-    Vec::from_iter(names.into_iter().map(|name| format!("`{name}`"))).join(", ")
+/// Why a split task would be rejected.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SplitBlocker {
+    pub cause: String,
+    /// Whether it ends without an operator's action.
+    pub is_transient: bool,
 }
 
 impl TaskState {
     /// The fewest members that a split leaves in either half: three, or as many as there are voters.
-    pub fn get_min_shard_member_count(&self) -> usize {
+    fn get_min_shard_member_count(&self) -> usize {
         let voter_count = self.header.voter_sets.iter().map(BTreeSet::len).max().unwrap_or(0);
         voter_count.clamp(1, FAULT_TOLERANT_MEMBER_COUNT)
     }
 
-    /// Explains why a split task with `request` would be rejected now.
-    pub fn find_split_blocker(&self, request: &SplitRequest) -> Option<String> {
-        let ShardSplit { source, target, .. } = request.split;
-        let version = self.cluster_version();
-        if version < SHARDS_VERSION {
-            return Some(format!(
-                "shards need cluster version {SHARDS_VERSION}, and the cluster has version {version}"
-            ));
-        } else if let Some(PendingSplit { task_uid, source, .. }) = self.get_pending_split() {
-            return Some(format!("task {task_uid} is still splitting shard {source}"));
-        } else if !self.has_shard(source) {
-            return Some(format!("the cluster has no shard {source}"));
-        } else if self.has_shard(target) {
-            return Some(format!("shard {target} exists already"));
-        }
-        let members = self.list_moved_members(request);
-        self.find_member_blocker(source, &members)
-            .or_else(|| self.find_checkpoint_blocker(source, &members))
+    /// Returns the new shard and its members, which include all that wait for it.
+    fn resolve_split(&self, request: &SplitRequest) -> (ShardId, BTreeSet<String>) {
+        let mut awaited = self.list_awaited_shards();
+        let common_shard = awaited.iter().find(|(_, names)| names.is_superset(&request.members));
+        let find_unused_id = || (1..).find(|id| !self.has_shard(*id) && !awaited.contains_key(id));
+        let target = request.target.or(common_shard.map(|(id, _)| *id)).or_else(find_unused_id);
+        let target = target.expect("there are fewer shards than ids");
+        let waiting_names = awaited.remove(&target).filter(|_| request.source == FIRST_SHARD);
+        (target, &request.members | &waiting_names.unwrap_or_default())
     }
 
-    fn list_moved_members(&self, request: &SplitRequest) -> BTreeSet<String> {
-        let awaiting = self.list_awaited_shards().remove(&request.split.target);
-        &request.members
-            | &awaiting.filter(|_| request.split.source == FIRST_SHARD).unwrap_or_default()
+    pub fn find_split_blocker(&self, request: &SplitRequest) -> Option<SplitBlocker> {
+        let (source, (target, members)) = (request.source, self.resolve_split(request));
+        let version = self.cluster_version();
+        let cause = if version < SHARDS_VERSION {
+            Some(format!(
+                "shards need cluster version {SHARDS_VERSION}, and the cluster has version {version}"
+            ))
+        } else if !self.has_shard(source) {
+            Some(format!("the cluster has no shard {source}"))
+        } else if self.has_shard(target) {
+            Some(format!("shard {target} exists already"))
+        } else {
+            self.find_member_blocker(source, &members)
+        };
+        if let Some(cause) = cause {
+            return Some(SplitBlocker { cause, is_transient: false });
+        }
+        let cause = if let Some(PendingSplit { task_uid, source, .. }) = self.get_pending_split() {
+            format!("task {task_uid} is still splitting shard {source}")
+        } else if self.is_shard_suspended(source) {
+            format!("shard {source} is suspended")
+        } else {
+            self.find_checkpoint_blocker(source, &members)?
+        };
+        Some(SplitBlocker { cause, is_transient: true })
+    }
+
+    /// Fails if a split task with `request` would be rejected now.
+    pub fn check_split(&self, request: &SplitRequest) -> Result<(), ApiError> {
+        let Some(blocker) = self.find_split_blocker(request) else { return Ok(()) };
+        let (code, adverb) = match blocker.is_transient {
+            true => (ErrorCode::ReplicaUnavailable, " yet"),
+            false => (ErrorCode::BadRequest, ""),
+        };
+        let message =
+            format!("Shard {} cannot be split{adverb}: {}.", request.source, blocker.cause);
+        Err(ApiError::new(code, message))
     }
 
     fn find_member_blocker(&self, source: ShardId, members: &BTreeSet<String>) -> Option<String> {
@@ -83,23 +111,50 @@ impl TaskState {
         source: ShardId,
         members: &BTreeSet<String>,
     ) -> Option<String> {
-        let retention = &self.header.retention;
-        let floor = self.get_shard_floor(source);
-        let get_checkpoint = |id| retention.members.get(&id).and_then(|member| member.checkpoint);
+        let (records, floor) = (&self.header.retention.members, self.get_shard_floor(source));
+        let get_checkpoint = |id| records.get(&id).and_then(|member| member.checkpoint);
         self.list_split_sets(source, members).into_iter().find_map(|ids| {
             let lacking_ids = Vec::from_iter(ids.iter().filter(|id| get_checkpoint(**id) < floor));
             let records = lacking_ids.iter().filter_map(|id| self.header.layout.records.get(id));
-            let names = join_names(BTreeSet::from_iter(records.map(|record| &record.name)));
-            (ids.len() - lacking_ids.len() <= ids.len() / 2)
-                .then(|| format!("{names} must first copy shard {source}"))
+            let names = BTreeSet::from_iter(records.map(|record| record.name.as_str()));
+            (ids.len() - lacking_ids.len() <= ids.len() / 2).then(|| {
+                format!("`{}` must first copy shard {source}", Vec::from_iter(names).join("`, `"))
+            })
         })
     }
-}
 
-pub(super) fn check_split(state: &TaskState, request: &SplitRequest) -> Result<(), ApiError> {
-    let Some(blocker) = state.find_split_blocker(request) else { return Ok(()) };
-    let message = format!("Shard {} cannot be split: {blocker}.", request.split.source);
-    Err(ApiError::new(ErrorCode::BadRequest, message))
+    /// Makes `request` the pending split. Returns it, and the details of its task.
+    pub(super) fn begin_split(
+        &mut self,
+        task_uid: TaskUid,
+        request: SplitRequest,
+    ) -> (ShardSplit, String) {
+        let (target, members) = self.resolve_split(&request);
+        let SplitRequest { source, moved_indexes, halved_indexes, .. } = request;
+        let details = serde_json::json!({
+            "shard": source, "newShard": target, "members": members, "moveIndexes": moved_indexes,
+            "halveIndexes": halved_indexes,
+        });
+        self.header.layout.pending_split = Some(PendingSplit { task_uid, source, target, members });
+        (ShardSplit { source, target, moved_indexes, halved_indexes }, details.to_string())
+    }
+
+    /// Adds the shard of the pending split, which the batch `batch_uid` has decided. It inherits the
+    /// floor of its parent, and through its origin the retained payloads.
+    pub(super) fn complete_split(&mut self, batch_uid: BatchUid) {
+        let Some(split) = self.header.layout.pending_split.take() else { return };
+        let PendingSplit { task_uid, source, target, members } = split;
+        let floors = &mut self.header.retention.shard_floors;
+        floors.extend(floors.get(&source).map(|floor| (target, *floor)));
+        let layout = &mut self.header.layout;
+        layout.origins.insert(target, ShardOrigin { parent: source, batch_uid, task_uid });
+        layout.member_shards.extend(members.into_iter().map(|name| (name, target)));
+    }
+
+    /// Ends the pending split without an effect.
+    pub(super) fn abort_split(&mut self) {
+        self.header.layout.pending_split = None;
+    }
 }
 
 /// Checks the `shards` of an index creation.
@@ -111,35 +166,4 @@ pub(super) fn check_requested_shards(
     let known_shards = Vec::from_iter(state.list_shards());
     let message = format!("`shards` names shard {shard}, and the cluster has {known_shards:?}.");
     Err(ApiError::new(ErrorCode::BadRequest, message))
-}
-
-/// Returns the details of the task.
-pub(super) fn begin_split(
-    state: &mut TaskState,
-    task_uid: TaskUid,
-    request: &SplitRequest,
-) -> String {
-    let ShardSplit { source, target, .. } = request.split;
-    let members = state.list_moved_members(request);
-    let moved_indexes = &request.split.moved_indexes;
-    let details = serde_json::json!({
-        "shard": source, "newShard": target, "members": members, "movedIndexes": moved_indexes,
-    });
-    state.header.layout.pending_split = Some(PendingSplit { task_uid, source, target, members });
-    details.to_string()
-}
-
-impl TaskState {
-    /// Adds the shard of the pending split, which the batch `batch_uid` has decided.
-    pub(super) fn complete_split(&mut self, batch_uid: BatchUid) {
-        let layout = &mut self.header.layout;
-        let Some(split) = layout.pending_split.take() else { return };
-        layout.origins.insert(split.target, ShardOrigin { parent: split.source, batch_uid });
-        layout.member_shards.extend(split.members.into_iter().map(|name| (name, split.target)));
-    }
-
-    /// Ends the pending split without an effect.
-    pub(super) fn abort_split(&mut self) {
-        self.header.layout.pending_split = None;
-    }
 }

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
@@ -16,10 +16,12 @@ use crate::serve::PEER_PORT_OFFSET;
 use crate::signal::listen_for_termination;
 use lockstep_cli::Client;
 use lockstep_cli::tasks::{TaskRequest, TaskSubmitter};
+use lockstep_cluster::ClusterStatus;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SAMPLE_INDEX_PATH: &str = "/indexes/parts";
+const SHARD_MEMBER_COUNT: u16 = 3;
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -27,11 +29,17 @@ pub struct DevOptions {
     /// Number of nodes
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=15))]
     nodes: u16,
+    /// Number of shards, with three nodes each
+    #[arg(long, value_name = "N", conflicts_with = "nodes", value_parser = clap::value_parser!(u16).range(1..=33))]
+    shards: Option<u16>,
+    /// Number of shards over which each new index is partitioned
+    #[arg(long, value_name = "N", requires = "shards", value_parser = clap::value_parser!(u16).range(1..))]
+    default_partitions: Option<u16>,
     /// Directory of the nodes' data [default: a temporary directory, deleted on exit]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// HTTP port of the first node. Peer ports start 100 higher
-    #[arg(long, value_name = "PORT", default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..=65400))]
+    #[arg(long, value_name = "PORT", default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..=65300))]
     base_port: u16,
     /// Start without the sample catalog
     #[arg(long)]
@@ -46,7 +54,33 @@ struct NodeProcess {
     restart_command: String,
 }
 
+fn format_name(index: u16) -> String {
+    format!("n{}", index + 1)
+}
+
 impl DevOptions {
+    fn count_nodes(&self) -> u16 {
+        self.shards.map_or(self.nodes, |count| count * SHARD_MEMBER_COUNT)
+    }
+
+    /// Returns the flags by which node `index` founds or joins the cluster.
+    fn list_cluster_flags(&self, index: u16) -> Vec<String> {
+        let voter_count = self.shards.map_or(self.nodes, |_| SHARD_MEMBER_COUNT);
+        let addresses = (0..voter_count).map(|it| self.format_address(PEER_PORT_OFFSET + it));
+        let mut flags = if index < voter_count {
+            let peers =
+                (0..).zip(addresses).map(|(it, address)| format!("{}={address}", format_name(it)));
+            vec!["--peers".into(), Vec::from_iter(peers).join(",")]
+        } else {
+            let shard = (index / SHARD_MEMBER_COUNT).to_string();
+            vec!["--join".into(), Vec::from_iter(addresses).join(","), "--shard".into(), shard]
+        };
+        if let Some(count) = self.default_partitions {
+            flags.extend(["--default-partitions".into(), count.to_string()]);
+        }
+        flags
+    }
+
     fn format_address(&self, port_offset: u16) -> String {
         format!("127.0.0.1:{}", self.base_port + port_offset)
     }
@@ -57,12 +91,6 @@ impl DevOptions {
         directory: &Path,
         master_key: Option<&str>,
     ) -> Result<NodeProcess> {
-        let format_name = |index| format!("n{}", index + 1);
-        let peers: Vec<_> = (0..self.nodes)
-            .map(|index| {
-                format!("{}={}", format_name(index), self.format_address(PEER_PORT_OFFSET + index))
-            })
-            .collect();
         let name = format_name(index);
         // Otherwise the sample could be sent to another server that listens there.
         let http_address = self.format_address(index);
@@ -74,7 +102,7 @@ impl DevOptions {
             .arg(directory.join(&name))
             .args(["--http-addr", &http_address])
             .args(["--peer-addr", &self.format_address(PEER_PORT_OFFSET + index)])
-            .args(["--peers", &peers.join(",")]);
+            .args(self.list_cluster_flags(index));
         let words: Vec<_> = [command.get_program()]
             .into_iter()
             .chain(command.get_args())
@@ -106,6 +134,11 @@ impl DevOptions {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_cluster(options: DevOptions) -> Result<()> {
+    let shard_count = options.shards.unwrap_or(1);
+    ensure!(
+        options.default_partitions <= Some(shard_count),
+        "--default-partitions must not exceed --shards {shard_count}"
+    );
     let termination = listen_for_termination()?;
     let master_key = options.master_key.load_key()?;
     let temporary_directory;
@@ -116,17 +149,17 @@ pub async fn run_cluster(options: DevOptions) -> Result<()> {
             temporary_directory.path().to_owned()
         }
     };
-    let mut nodes = (0..options.nodes)
+    let mut nodes = (0..options.count_nodes())
         .map(|index| options.spawn_node(index, &directory, master_key.as_deref()))
         .collect::<Result<Vec<_>>>()?;
-    let urls: Vec<_> = (0..options.nodes)
+    let urls: Vec<_> = (0..options.count_nodes())
         .map(|index| format!("http://{}", options.format_address(index)))
         .collect();
 
     let result = tokio::select! {
         biased;
         _ = termination => Ok(()),
-        result = supervise_nodes(&mut nodes, &urls, master_key, !options.no_sample) => result,
+        result = supervise_nodes(&mut nodes, &urls, master_key, &options) => result,
     };
     stop_nodes(nodes).await;
     result
@@ -146,16 +179,16 @@ async fn supervise_nodes(
     nodes: &mut Vec<NodeProcess>,
     urls: &[String],
     master_key: Option<String>,
-    has_sample: bool,
+    options: &DevOptions,
 ) -> Result<()> {
-    let has_key = master_key.is_some();
+    let (has_key, has_sample) = (master_key.is_some(), !options.no_sample);
     let client = Client::with_key(
         urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?,
         master_key,
     )?;
     tokio::select! {
         node = wait_for_exit(nodes) => bail!("node {} exited during startup", node.name),
-        result = prepare_cluster(&client, urls.len(), has_sample) => result?,
+        result = prepare_cluster(&client, options) => result?,
     }
     print_instructions(nodes, urls, has_key, has_sample);
     loop {
@@ -166,8 +199,11 @@ async fn supervise_nodes(
     }
 }
 
-async fn prepare_cluster(client: &Client, node_count: usize, has_sample: bool) -> Result<()> {
-    for node in 0..node_count {
+async fn prepare_cluster(client: &Client, options: &DevOptions) -> Result<()> {
+    for node in 0..options.count_nodes().into() {
+        while !has_shards(client, node, options.shards.unwrap_or(1)).await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         let check_health =
             || Client::send_request(client.build_request(node, Method::GET, "/health/fresh"));
         while check_health().await.is_err() {
@@ -175,11 +211,23 @@ async fn prepare_cluster(client: &Client, node_count: usize, has_sample: bool) -
         }
     }
     let status = client.call_route(Method::GET, "/cluster", None).await?;
-    // A cluster that already has tasks keeps its data.
-    if has_sample && status["lastRegisteredTaskUid"].is_null() {
+    let task_count = status["lastRegisteredTaskUid"].as_u64().map_or(0, |uid| uid + 1);
+    let splits = client.call_route(Method::GET, "/tasks?types=networkTopologyChange", None).await?;
+    // A cluster that already has other tasks keeps its data.
+    if !options.no_sample && splits["total"] == task_count {
         load_sample(client).await.context("cannot load the sample catalog")?;
     }
     Ok(())
+}
+
+/// Whether the node `node` knows of `shard_count` shards.
+async fn has_shards(client: &Client, node: usize, shard_count: u16) -> bool {
+    let count_shards = async {
+        let response = Client::send_request(client.build_request(node, Method::GET, "/cluster"));
+        let status: ClusterStatus = response.await?.json().await?;
+        anyhow::Ok(status.node.shards.len())
+    };
+    shard_count == 1 || count_shards.await.is_ok_and(|count| count >= shard_count.into())
 }
 
 async fn load_sample(client: &Client) -> Result<()> {

@@ -144,6 +144,8 @@ define_tunables! {
         "Most payload bytes retained for members that are behind, counting 4 KiB more for each payload";
     max_backlog_tasks(1) => cluster.replica.max_backlog_task_count:
         "Writes get 429 while more tasks than this are unfinished";
+    max_retained_tasks(2) => cluster.replica.max_retained_task_count:
+        "Writes get 429 while this many tasks are retained for a shard that is down";
     max_backlog_bytes(1) => cluster.replica.max_backlog_bytes:
         "Writes get 429 while retained payloads exceed the retention budget by more than this";
     transfer_bytes_per_second(1) => cluster.replica.transfer_bytes_per_second:

@@ -357,6 +357,7 @@ pub async fn load_task_state(
         // The other nodes' checkpoints are gone, so this node may need the tasks that they released.
         if let EntryPayload::Normal(Command::UpdateRetention(update)) = &mut entry.payload {
             update.floor = None;
+            update.shard_floors.clear();
         }
         state.apply_entry(entry);
     }

@@ -38,6 +38,8 @@ pub struct TaskRequest {
     /// The answer, unless the request repeats one with its idempotency key. For a check against
     /// state that may have changed since the original request.
     pub validation_error: Option<ApiError>,
+    /// As in [`RegisterTask`].
+    pub requested_shards: Option<std::collections::BTreeSet<lockstep_types::ShardId>>,
 }
 
 impl TaskRequest {
@@ -54,6 +56,7 @@ impl TaskRequest {
             changes_version_attribute: false,
             first_unapplied_task_uid: None,
             validation_error: None,
+            requested_shards: None,
         }
     }
 }
@@ -115,6 +118,7 @@ pub(super) fn build_submission(
         authorizing_key_uid: request.authorizing_key_uid,
         authorizing_key: request.authorizing_key,
         original_enqueued_at: request.original_enqueued_at,
+        requested_shards: request.requested_shards,
         ..RegisterTask::new(request.operation, key)
     };
     check_record_size(&record)?;
@@ -156,12 +160,13 @@ fn build_idempotency_key(
             is_generated: true,
         };
     };
-    let content = migration::encode_request(operation, custom_metadata, payload_hash)
+    let mut content = migration::encode_request(operation, custom_metadata, payload_hash)
         .unwrap_or_else(|| {
             let mut content = serde_json::json!([operation, custom_metadata, payload_hash]);
             remove_default_fields(&mut content);
             content.to_string().into_bytes()
         });
+    content.extend(request.requested_shards.iter().flatten().flat_map(|it| it.to_le_bytes()));
     IdempotencyKey {
         key: compute_hash(key.as_bytes()),
         request_hash: compute_hash(&content),

@@ -1,0 +1,117 @@
+//! The leader's part in the layout of shards: it creates the shards that members ask for, logs the
+//! default partition count, and keeps a removal from leaving a shard without its data.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lockstep_tasks::{
+    Command, FIRST_SHARD, SHARDS_VERSION, SplitRequest, TaskOperation, TaskState,
+};
+use lockstep_types::{ApiError, ErrorCode, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::voters::{VoterChanges, is_member_fresh};
+use crate::leader_call::AttemptError;
+use crate::node_context::NodeContext;
+use crate::write::{TaskRequest, Writer};
+
+/// Fails unless `request` is valid, and a majority of its members is fresh. The state machine repeats
+/// only the first check. Without the second, a split would delay every write until it is aborted.
+pub(crate) async fn check_split(
+    node: &NodeContext,
+    request: &SplitRequest,
+) -> Result<(), ApiError> {
+    node.read_state(|state| state.check_split(request))?;
+    let view = node.consensus.get_view();
+    let probes = request.members.iter().map(async |name| {
+        let members = view.members.values().filter(|member| member.name == *name);
+        let replies = join_all(members.map(|member| is_member_fresh(node, member))).await;
+        (!replies.contains(&true)).then(|| format!("`{name}`"))
+    });
+    let stale_names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+    if request.members.len() - stale_names.len() > request.members.len() / 2 {
+        return Ok(());
+    }
+    let message = format!(
+        "Shard {} cannot be split yet: {} must be running and fresh.",
+        request.source,
+        stale_names.join(", ")
+    );
+    Err(ApiError::new(ErrorCode::ReplicaUnavailable, message))
+}
+
+/// Returns the split that creates each shard which members ask for. It moves no index.
+pub(crate) fn list_awaited_splits(state: &TaskState) -> Vec<SplitRequest> {
+    let splits = state.list_awaited_shards().into_iter().map(|(target, members)| SplitRequest {
+        source: FIRST_SHARD,
+        target: Some(target),
+        members,
+        ..Default::default()
+    });
+    splits.collect()
+}
+
+/// Never returns.
+pub(super) async fn run_layout_changes(writer: &Arc<Writer>) {
+    let node = &writer.node;
+    loop {
+        sleep(node.config.maintenance_interval).await;
+        let view = node.consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
+        let count = node.config.default_partition_count;
+        if node.read_state(|state| {
+            state.cluster_version() >= SHARDS_VERSION
+                && state.get_default_partition_count() != count
+        }) && let Err(error) =
+            node.consensus.propose(view.term, Command::SetDefaultPartitions { count }).await
+        {
+            tracing::debug!(%error, "cannot log the default partition count");
+        }
+        for request in node.read_state(list_awaited_splits) {
+            if check_split(node, &request).await.is_err() {
+                continue;
+            }
+            tracing::info!(shard = request.target, members = ?request.members, "creating a shard");
+            let task = TaskRequest::new(TaskOperation::SplitShard(Box::new(request)));
+            if let Err(error) = writer.submit_task(task, None, || None).await {
+                tracing::warn!(%error, "cannot create the shard");
+            }
+        }
+    }
+}
+
+/// Waits until a majority of the members that remain in the shard of `name` holds its data. The
+/// voters hold that of the first shard.
+pub(super) async fn check_removal(
+    changes: &VoterChanges,
+    term: u64,
+    name: &str,
+    removed_ids: &BTreeSet<NodeId>,
+    deadline: Instant,
+) -> Result<(), AttemptError> {
+    let node = &changes.node;
+    let (shard, is_splitting) = node.read_state(|state| {
+        let shard = state.get_member_shard(name);
+        (shard, state.get_pending_split().is_some_and(|split| Some(split.source) == shard))
+    });
+    if is_splitting {
+        let message = format!("`{name}` cannot be removed while its shard is being split.");
+        return Err(AttemptError::Retryable(ApiError::new(ErrorCode::ShardUnavailable, message)));
+    }
+    let Some(shard) = shard.filter(|shard| *shard != FIRST_SHARD) else { return Ok(()) };
+    let remaining_ids = &node.read_state(|state| state.list_shard_node_ids(shard)) - removed_ids;
+    if remaining_ids.is_empty() {
+        let message =
+            format!("`{name}` is the only member of shard {shard}, so it cannot be removed.");
+        return Err(AttemptError::from_bad_request(message));
+    }
+    let log_index = node.consensus.get_applied().index;
+    if changes.wait_for_ready_majority(term, &remaining_ids, log_index, deadline).await? {
+        return Ok(());
+    }
+    let message = format!(
+        "`{name}` was not removed: too few of the other members of shard {shard} are reachable and \
+         hold its data."
+    );
+    Err(AttemptError::Retryable(ApiError::new(ErrorCode::ShardUnavailable, message)))
+}

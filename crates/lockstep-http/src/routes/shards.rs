@@ -1,0 +1,117 @@
+//! `POST /cluster/split`, and the `shards` of an index creation.
+
+use std::collections::BTreeSet;
+
+use lockstep_cluster::TaskRequest;
+use lockstep_parameters::{Fields, Parameters};
+use lockstep_tasks::{SHARDS_VERSION, SplitRequest, TaskOperation, TaskState};
+use lockstep_types::{ErrorCode, ShardId};
+use serde_json::json;
+
+use crate::Api;
+use crate::auth::Access;
+use crate::read::build_unavailable_error;
+use crate::request::Request;
+use crate::response::{ApiResult, api_error};
+use crate::write::submit_request;
+
+#[derive(Default)]
+pub(super) struct ShardSplit {
+    shard: ShardId,
+    members: Vec<String>,
+    move_indexes: Option<Vec<String>>,
+    halve_indexes: Option<Vec<String>>,
+}
+
+impl Parameters for ShardSplit {
+    fn declare_fields(&mut self, fields: &mut Fields<'_>) {
+        let code = ErrorCode::BadRequest;
+        fields.add("shard", &mut self.shard, code).require(code);
+        (fields.add("members", &mut self.members, code).require(code))
+            .describe("The names of the members of `shard` that form the new shard.");
+        (fields.add("moveIndexes", &mut self.move_indexes, code))
+            .describe("The new shard takes all that `shard` holds of these indexes.");
+        fields.add("halveIndexes", &mut self.halve_indexes, code).describe("Must be empty.");
+    }
+}
+
+fn collect_distinct<T: Ord + std::fmt::Display>(
+    name: &str,
+    items: Vec<T>,
+) -> ApiResult<BTreeSet<T>> {
+    let mut set = BTreeSet::new();
+    for item in items {
+        if let Some(item) = set.replace(item) {
+            return Err(api_error!(ErrorCode::BadRequest, "`{name}` lists `{item}` twice."));
+        }
+    }
+    Ok(set)
+}
+
+/// A node of an earlier release could not read the task.
+fn check_cluster_version(api: &Api) -> ApiResult<()> {
+    match api.node.read_state(TaskState::cluster_version) {
+        SHARDS_VERSION.. => Ok(()),
+        version => Err(api_error!(
+            ErrorCode::FeatureNotSupported,
+            "Shards need cluster version {SHARDS_VERSION}, and the cluster has version {version}. \
+             It rises once every member runs this release."
+        )),
+    }
+}
+
+/// The state machine checks that the shards exist.
+pub(super) fn check_index_shards(api: &Api, shards: Vec<ShardId>) -> ApiResult<BTreeSet<ShardId>> {
+    check_cluster_version(api)?;
+    if shards.is_empty() {
+        return Err(api_error!(ErrorCode::BadRequest, "`shards` must name at least one shard."));
+    }
+    collect_distinct("shards", shards)
+}
+
+fn check_moved_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
+    let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
+    for uid in &split.moved_indexes {
+        match api.node.read_state(|state| state.get_placement(uid).cloned()) {
+            None => drop(version.get_index(uid)?),
+            Some(placement) if placement.contains(split.source) => {}
+            Some(placement) => {
+                return Err(api_error!(
+                    ErrorCode::BadRequest,
+                    "Index `{uid}` is in the shards {:?}, and not in shard {}.",
+                    Vec::from_iter(placement.list_shards()),
+                    split.source
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn split_shard(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
+    let ShardSplit { shard, members, move_indexes, halve_indexes } =
+        request.read_parameters().await?;
+    if halve_indexes.is_some_and(|uids| !uids.is_empty()) {
+        return Err(api_error!(
+            ErrorCode::FeatureNotSupported,
+            "Halving an index is not supported. Create an index with several `shards`, import the \
+             documents into it, and swap the two."
+        ));
+    }
+    let split = SplitRequest {
+        source: shard,
+        target: None,
+        members: collect_distinct("members", members)?,
+        moved_indexes: collect_distinct("moveIndexes", move_indexes.unwrap_or_default())?,
+        halved_indexes: BTreeSet::new(),
+    };
+    split.moved_indexes.iter().try_for_each(|uid| access.check_body_index_uid(uid))?;
+    let checked_split = split.clone();
+    let result = api.call_node(|node| async move { node.check_split(&checked_split).await }).await;
+    check_cluster_version(api)?;
+    // A repetition of a registered split fails these checks, and still gets its task.
+    let validation_error = check_moved_indexes(api, &split).and(result).err();
+    let operation = TaskOperation::SplitShard(Box::new(split));
+    let task = TaskRequest { validation_error, ..TaskRequest::new(operation) };
+    submit_request(api, request, task, None, json!({})).await
+}
