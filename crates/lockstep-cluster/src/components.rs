@@ -17,6 +17,7 @@ use crate::clock_record::run_clock_record;
 use crate::consensus::Consensus;
 use crate::inspection::Inspector;
 use crate::lease::{BatchFinisher, LeaseHolder};
+use crate::placement::BatchDecider;
 use crate::read::{PeerMonitor, ReadCoordinator};
 use crate::replica::{PeerKeys, ReplicaContext, ReplicaState};
 use crate::retention::{PayloadKeeper, RetentionPlanner};
@@ -76,7 +77,9 @@ impl ReplicaComponents {
         let snapshots = SnapshotClient::new(context.clone(), state.clone());
         let payload_keeper = PayloadKeeper::new(context.clone(), state.clone(), snapshots.clone());
         let retention = RetentionPlanner::new(context.clone(), state.clone());
-        let finisher = BatchFinisher::new(context.clone(), state.clone(), retention.clone());
+        let decider = BatchDecider::new(context.clone());
+        let finisher =
+            BatchFinisher::new(context.clone(), state.clone(), retention.clone(), decider.clone());
         let leases =
             LeaseHolder::new(context.clone(), state.clone(), retention.clone(), snapshots.clone());
         let peers = PeerMonitor::new(context.clone(), state.clone(), leases.clone());
@@ -122,7 +125,9 @@ impl ReplicaComponents {
         tasks.spawn_task(exchange.run());
         tasks.spawn_task(peers.run());
         tasks.spawn_task(leases.clone().run_reporter());
+        tasks.spawn_task(leases.clone().run_shard_reporter());
         tasks.spawn_task(leases.clone().run_renewal());
+        tasks.spawn_task(decider.run());
         tasks.spawn_task(finisher.clone().run());
         tasks.spawn_task(finisher.clone().run_hold_requests());
         tasks.spawn_task(finisher.clone().run_member_log());

@@ -20,6 +20,7 @@ mod membership;
 mod node;
 mod node_context;
 mod offset_clock;
+mod placement;
 pub mod read;
 mod read_barrier;
 pub mod replica;

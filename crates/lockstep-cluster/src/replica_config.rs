@@ -20,6 +20,8 @@ pub struct ReplicaConfig {
     /// While several batches are unfinished, a replica reports and the leader finishes them at this
     /// interval, so that those messages and fsyncs compete less with new writes.
     pub finish_grouping_interval: Duration,
+    /// How long a shard may lack working members before its writes are refused.
+    pub suspension_timeout: Duration,
     /// How long a forwarded read may take before the node tries the next target.
     pub forward_timeout: Duration,
     /// Whether reads get `replica_unavailable` instead of `stale: true`.
@@ -66,6 +68,7 @@ impl Default for ReplicaConfig {
             // With the holds that follow, a task finishes within 30 s.
             max_lag_behind_agreement: Duration::from_millis(29_800),
             finish_grouping_interval: Duration::from_millis(40),
+            suspension_timeout: Duration::from_secs(5),
             forward_timeout: Duration::from_millis(250),
             refuses_stale_reads: false,
             min_preparation_bytes: 64 << 10,

@@ -1,5 +1,8 @@
 //! Applies batches to the index engine in log order (I3). After a local error it retries or
 //! restores, and never skips (I4). Each result is staged, until `exchange` or `verifier` confirms it.
+//!
+//! With shards, it first computes a report if the batch involves this node's shard, and stages the
+//! batch only once the log has its decision (`placement`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,19 +11,24 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_payload::PayloadError;
 use lockstep_runtime::Priority;
 use lockstep_tasks::{ReplayTask, TaskState};
-use lockstep_types::{BatchInput, BatchUid, Digest, EngineError, PayloadRef, TaskInput, TaskUid};
+use lockstep_types::{
+    BatchInput, BatchResult, BatchUid, Digest, EngineError, IndexEngine, PayloadRef, ShardReport,
+    TaskInput, TaskUid,
+};
 use parking_lot::Mutex;
 
 use super::Preparer;
 use super::attempts::{AttemptCounter, clear_attempts, open_attempt_counter};
-use super::peer_batches::{BatchCopy, PlannedBatch, fetch_batch};
+use super::peer_batches::{BatchCopy, fetch_batch};
+use super::plan::{PlannedBatch, ShardGoal, ShardedPlan};
 use super::restorer::Restorer;
 use super::step::{Step, select_step};
+use super::verifier::verify_progress;
 use crate::lease::LeaseHolder;
 use crate::read::PeerMonitor;
 use crate::replica::{
-    ApplierPhase, BatchReport, CopiedBatch, PendingBatch, ReplicaContext, ReplicaState, Restore,
-    count_batches, count_tasks,
+    ApplierPhase, BatchReport, Computation, CopiedBatch, PendingBatch, ReplicaContext,
+    ReplicaState, Restore, count_batches, count_tasks,
 };
 use crate::snapshot::{Backlog, SnapshotClient, TransferError};
 
@@ -53,6 +61,27 @@ enum ApplierError {
         last_task_uid: TaskUid,
         attempt_count: u32,
     },
+}
+
+enum BatchOutput {
+    Staged(BatchResult),
+    Reported(ShardReport),
+}
+
+fn run_batch(
+    engine: &dyn IndexEngine,
+    input: &BatchInput,
+    sharded: Option<&ShardedPlan>,
+) -> Result<BatchOutput, EngineError> {
+    match sharded {
+        None => engine.stage_batch(input).map(BatchOutput::Staged),
+        Some(ShardedPlan { context, goal: ShardGoal::Report(_) }) => {
+            engine.compute_shard_batch(input, context).map(BatchOutput::Reported)
+        }
+        Some(ShardedPlan { context, goal: ShardGoal::Stage(decision) }) => {
+            engine.stage_decided_batch(input, context, decision).map(BatchOutput::Staged)
+        }
+    }
 }
 
 pub(crate) struct Applier {
@@ -168,7 +197,10 @@ impl Applier {
                 read.skipped_task_uids = state.list_lost_task_uids().cloned().collect()
             });
         }
-        select_step(&self.state.get_progress(), state, |uid| self.peers.list_batch_sources(uid))
+        let node_id = self.context.consensus.get_view().node_id;
+        select_step(&self.state.get_progress(), state, node_id, |uid| {
+            self.peers.list_batch_sources(uid)
+        })
     }
 
     /// Applies the next batch from a peer's log, or its checkpoint if that log begins later. A peer that
@@ -231,7 +263,8 @@ impl Applier {
         session_nonce: u64,
         attempts: &Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
-        let attempt_count = attempts.get_failure_count(plan.batch);
+        let attempt_key = plan.get_attempt_key();
+        let attempt_count = attempts.get_failure_count(attempt_key);
         if attempt_count >= self.context.config.max_batch_attempts {
             // A peer's checkpoint avoids a finished batch, which `FailTask` can no longer remove.
             if plan.is_finished {
@@ -240,7 +273,7 @@ impl Applier {
                     result => return Ok(result?),
                 }
             }
-            let is_due = self.context.get_time() >= self.get_retry_time(plan.batch, attempt_count);
+            let is_due = self.context.get_time() >= self.get_retry_time(attempt_key, attempt_count);
             self.leases.set_needs_retry_permit(is_due);
             if !(is_due && self.leases.has_retry_permit()) {
                 return Err(ApplierError::AttemptsExhausted {
@@ -275,9 +308,47 @@ impl Applier {
         session_nonce: u64,
         attempts: Arc<AttemptCounter>,
     ) -> Result<(), ApplierError> {
-        let PlannedBatch { batch, engine_version, tasks, is_finished } = plan;
+        let (batch, is_sharded, computation) =
+            (plan.batch, plan.sharded.is_some(), plan.get_computation());
+        if computation.is_some() {
+            self.set_computation(computation.clone(), session_nonce);
+        }
+        match self.run_plan(plan, session_nonce, attempts).await {
+            Ok(BatchOutput::Staged(result)) => {
+                let report = BatchReport { revision: batch.revision, result };
+                self.record_staged_batch(report, copy_hash, is_sharded, session_nonce);
+            }
+            Ok(BatchOutput::Reported(report)) => {
+                let computation = computation.map(|it| Computation { report: Some(report), ..it });
+                self.set_computation(computation, session_nonce);
+            }
+            Err(error) => {
+                self.set_computation(None, session_nonce);
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn set_computation(&self, computation: Option<Computation>, session_nonce: u64) {
+        self.state.update_progress(|progress| {
+            progress.session_nonce == session_nonce
+                && progress.shard_work.set_computation(computation)
+        });
+    }
+
+    async fn run_plan(
+        &self,
+        plan: PlannedBatch,
+        session_nonce: u64,
+        attempts: Arc<AttemptCounter>,
+    ) -> Result<BatchOutput, ApplierError> {
+        let attempt_key = plan.get_attempt_key();
+        let PlannedBatch { batch, engine_version, tasks, is_finished, sharded } = plan;
         let started_at = self.context.get_time();
-        if !is_finished {
+        // Only then can `FailTask` revert a result.
+        let is_revocable = !is_finished && sharded.is_none();
+        if is_revocable {
             self.context.apply_history.record_attempt(batch.uid, started_at);
         }
         let inputs = stream::iter(tasks).map(|task| self.read_task_input(task, is_finished));
@@ -290,11 +361,12 @@ impl Applier {
                 if is_finished {
                     engine.wait_for_merge_backlog();
                 }
-                let result = attempts.run_attempt(batch, || engine.stage_batch(&input))?;
-                if !is_finished {
+                let run = || run_batch(engine, &input, sharded.as_deref());
+                let output = attempts.run_attempt(attempt_key, run)?;
+                if is_revocable && let BatchOutput::Staged(result) = &output {
                     history.record_applied_task(result.position.task_uid);
                 }
-                Ok(result)
+                Ok(output)
             })
             .await;
         let elapsed = self.context.get_time() - started_at;
@@ -305,12 +377,23 @@ impl Applier {
             self.state.record_corruption(error);
             self.state.restore_after_fault(batch.uid, Restore::ByRepair);
         }
-        let result =
-            result.inspect_err(|error| self.state.reload_after_page_error(error, session_nonce))?;
-        let report = BatchReport { revision: batch.revision, result };
-        self.state.update_progress(|progress| {
-            let is_same_session = progress.session_nonce == session_nonce;
-            if is_same_session {
+        Ok(result.inspect_err(|error| self.state.reload_after_page_error(error, session_nonce))?)
+    }
+
+    /// A decided batch is published in the same step, so that `exchange` never sees it.
+    fn record_staged_batch(
+        &self,
+        report: BatchReport,
+        copy_hash: Option<Digest>,
+        is_decided: bool,
+        session_nonce: u64,
+    ) {
+        let node_id = self.context.consensus.get_view().node_id;
+        let record = |state: Option<&TaskState>| {
+            self.state.update_progress(|progress| {
+                if progress.session_nonce != session_nonce {
+                    return false;
+                }
                 let position = report.result.position;
                 if let Some(input_hash) = copy_hash {
                     let copy = CopiedBatch { position, input_hash };
@@ -318,10 +401,16 @@ impl Applier {
                 }
                 progress.staged_position = Some(position);
                 progress.unverified_reports.push_back(report);
-            }
-            is_same_session
-        });
-        Ok(())
+                progress.shard_work.set_computation(None);
+                // The verifier finds an error again, and handles it.
+                state.inspect(|state| _ = verify_progress(&self.state, progress, state, node_id));
+                true
+            })
+        };
+        match is_decided {
+            true => self.context.consensus.read_state(|state| record(Some(state))),
+            false => record(None),
+        }
     }
 
     /// For a finished batch the wait for a fetch is bounded, so that the applier can turn to a newer

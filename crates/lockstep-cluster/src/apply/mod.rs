@@ -10,6 +10,7 @@ mod exchange;
 mod fence;
 mod history;
 mod peer_batches;
+mod plan;
 mod preparer;
 mod restorer;
 mod step;

@@ -1,10 +1,10 @@
 //! The choice of the applier's next step, as a pure function.
 
 use lockstep_tasks::TaskState;
-use lockstep_types::BatchUid;
+use lockstep_types::{BatchUid, NodeId};
 
-use super::peer_batches::{PlannedBatch, plan_batch};
-use crate::replica::{Progress, Restore, count_batches, get_retention_floor};
+use super::plan::{PlannedBatch, plan_batch};
+use crate::replica::{BatchRevision, Progress, Restore, count_batches, get_node_retention_floor};
 
 pub(super) enum Step {
     Restore(Restore),
@@ -23,6 +23,7 @@ pub(super) enum Step {
 pub(super) fn select_step(
     progress: &Progress,
     state: &TaskState,
+    node_id: NodeId,
     list_batch_sources: impl FnOnce(BatchUid) -> Vec<String>,
 ) -> Option<Step> {
     if let Some(restore) = progress.pending_restore {
@@ -32,16 +33,28 @@ pub(super) fn select_step(
         return Some(Step::ReplaceUnreadableFiles);
     }
     let uid = count_batches(progress.staged_position);
-    if uid < get_retention_floor(state) {
+    if uid < get_node_retention_floor(state, node_id) {
         return Some(Step::Transfer);
     }
     if progress.includes_failed_task(state) {
         return None;
     }
-    if let Some(batch) = plan_batch(state, uid) {
+    if (uid < state.count_decided_batches() || may_report(progress, state, node_id))
+        && let Some(batch) = plan_batch(state, uid, node_id)
+    {
         return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
     }
     Some(list_batch_sources(uid)).filter(|addresses| !addresses.is_empty()).map(Step::CopyFrom)
+}
+
+/// Whether the log has confirmed the replica's state, and the undecided batch lacks its report.
+fn may_report(progress: &Progress, state: &TaskState, node_id: NodeId) -> bool {
+    let Some(batch) = BatchRevision::from_undecided_batch(state) else { return false };
+    let is_reported = progress.shard_work.computation.as_ref().is_some_and(|computation| {
+        computation.batch == batch
+            && Some(computation.shard) == state.get_batch_shard(node_id, batch.uid)
+    });
+    !is_reported && !progress.may_be_ahead_of_log() && progress.unverified_reports.is_empty()
 }
 
 #[cfg(test)]
@@ -79,7 +92,8 @@ mod tests {
                 progress.unverified_reports.push_back(BatchReport { revision: 0, result });
             }
         }
-        let has_step = |state: &TaskState| select_step(&progress, state, |_| Vec::new()).is_some();
+        let has_step =
+            |state: &TaskState| select_step(&progress, state, 1, |_| Vec::new()).is_some();
         assert!(has_step(&state));
         apply_command(&mut state, Command::FailTask { task_uid: 2 });
         assert!(has_step(&state));

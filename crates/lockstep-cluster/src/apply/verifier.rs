@@ -3,27 +3,37 @@
 use std::sync::Arc;
 
 use lockstep_tasks::TaskState;
-use lockstep_types::BatchUid;
+use lockstep_types::{AppliedPosition, BatchUid, NodeId};
 
-use super::peer_batches::plan_batch;
+use super::plan::plan_batch;
 use crate::replica::{
     DigestCheck, Progress, ReplicaContext, ReplicaState, Restore, verify_position,
 };
 
 /// Why the published version is invalid.
-enum Invalidation {
+pub(super) enum Invalidation {
     DivergentCheckpoint,
     DivergentBatch(BatchUid),
     ForkedCopy,
     TaskFailedByOperator,
 }
 
+/// Like [`verify_position`], but a decision confirms its batch before that is finished.
+fn verify_result(state: &TaskState, position: AppliedPosition) -> DigestCheck {
+    match state.get_replay_batch(position.batch_uid).and_then(|batch| batch.get_decision()) {
+        Some(decision) if decision.result.position == position => DigestCheck::Matches,
+        Some(_) => DigestCheck::Differs,
+        None => verify_position(state, position),
+    }
+}
+
 /// Publishes and removes the results that the log confirms, and stops at the first that it
 /// contradicts.
-fn verify_progress(
+pub(super) fn verify_progress(
     replica: &ReplicaState,
     progress: &mut Progress,
     state: &TaskState,
+    node_id: NodeId,
 ) -> Result<(), Invalidation> {
     match progress.unverified_base.map(|base| verify_position(state, base)) {
         Some(DigestCheck::Matches) => progress.unverified_base = None,
@@ -35,7 +45,7 @@ fn verify_progress(
     }
     while let Some(report) = progress.unverified_reports.front() {
         let position = report.result.position;
-        match verify_position(state, position) {
+        match verify_result(state, position) {
             DigestCheck::Unfinished => break,
             DigestCheck::Differs => return Err(Invalidation::DivergentBatch(position.batch_uid)),
             DigestCheck::Matches => {
@@ -47,9 +57,13 @@ fn verify_progress(
         progress.unverified_reports.pop_front();
     }
     while let Some(copy) = progress.copied_batches.front() {
+        let uid = copy.position.batch_uid;
+        if uid >= state.count_decided_batches() {
+            break;
+        }
         // The loop above has compared the digest of a finished batch.
-        if copy.position.batch_uid >= state.next_unfinished_batch_uid() {
-            let Some(logged) = plan_batch(state, copy.position.batch_uid) else { break };
+        if uid >= state.next_unfinished_batch_uid() {
+            let Some(logged) = plan_batch(state, uid, node_id) else { break };
             if logged.compute_input_hash() != copy.input_hash {
                 return Err(Invalidation::ForkedCopy);
             }
@@ -104,7 +118,7 @@ impl DigestVerifier {
     }
 
     fn verify_results(&self) -> Result<(), Invalidation> {
-        let mut result = Ok(());
+        let (mut result, node_id) = (Ok(()), self.context.consensus.get_view().node_id);
         self.context.consensus.read_state(|state| {
             self.state.update_progress(|progress| {
                 let summarize_progress = |progress: &Progress| {
@@ -115,7 +129,7 @@ impl DigestVerifier {
                     )
                 };
                 let before = summarize_progress(progress);
-                result = verify_progress(&self.state, progress, state);
+                result = verify_progress(&self.state, progress, state, node_id);
                 before != summarize_progress(progress)
             })
         });

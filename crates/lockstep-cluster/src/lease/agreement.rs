@@ -2,13 +2,7 @@
 
 use lockstep_types::{BatchResult, TaskOutcome};
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Agreement<'a> {
-    Agreed(&'a BatchResult),
-    TooFewReports,
-    /// Results differ, and none has both enough reports and a strict plurality.
-    Tie,
-}
+use crate::replica::{Agreement, find_agreement_by};
 
 /// Error messages are not compared, because releases may word them differently.
 fn is_equivalent(left: &BatchResult, right: &BatchResult) -> bool {
@@ -25,23 +19,8 @@ fn is_equivalent(left: &BatchResult, right: &BatchResult) -> bool {
 pub(super) fn find_agreement<'a>(
     results: impl IntoIterator<Item = &'a BatchResult>,
     min_report_count: usize,
-) -> Agreement<'a> {
-    let mut groups: Vec<(&BatchResult, usize)> = Vec::new();
-    for result in results {
-        match groups.iter_mut().find(|group| is_equivalent(group.0, result)) {
-            Some(group) => group.1 += 1,
-            None => groups.push((result, 1)),
-        }
-    }
-    groups.sort_by_key(|group| group.1);
-    let Some((result, report_count)) = groups.pop() else { return Agreement::TooFewReports };
-    match groups.last().map_or(0, |runner_up| runner_up.1) {
-        count if report_count >= min_report_count && report_count > count => {
-            Agreement::Agreed(result)
-        }
-        0 => Agreement::TooFewReports,
-        _ => Agreement::Tie,
-    }
+) -> Agreement<'a, BatchResult> {
+    find_agreement_by(results, min_report_count, is_equivalent)
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lockstep_tasks::{Command, FinishBatch, Reply, TaskState};
+use lockstep_tasks::{Command, FinishBatch, ReplayBatch, Reply, TaskState};
 use lockstep_types::{BatchResult, BatchUid, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -17,23 +17,25 @@ use super::members::MemberTracker;
 use super::messages::{
     HoldRequest, LeaseReply, LeaseRequest, MAX_OUTCOMES_PER_MESSAGE, Release, Report,
 };
+use super::shard_tables::ShardTables;
 use super::table::{FinishBlocker, LeaseTable};
 use crate::consensus::ClusterView;
+use crate::placement::{BatchDecider, MemberReport};
 use crate::replica::{
     CatchUpStage, MemberCondition, PendingBatch, ReplicaContext, ReplicaState,
-    count_registered_tasks, get_revision, join_member_names,
+    count_acknowledgeable_tasks, get_revision, join_member_names,
 };
 use crate::retention::RetentionPlanner;
 
 /// How often a blocked batch is reconsidered, since leases expire without an event.
 const FINISH_RETRY_INTERVAL: Duration = Duration::from_millis(25);
-/// A reply names at most this many holders, so that its size does not grow with the cluster.
+/// A reply names at most this many holders of each shard.
 const MAX_NAMED_HOLDER_COUNT: usize = 8;
 
 /// What the leader of one term knows beyond the log. One lock serializes grants and decisions.
 struct LeaderState {
     term: u64,
-    table: LeaseTable,
+    tables: ShardTables,
     members: MemberTracker,
     finish_blocker: Option<(BatchUid, FinishBlocker)>,
 }
@@ -48,11 +50,7 @@ impl LeaderState {
         while outcome_count < MAX_OUTCOMES_PER_MESSAGE
             && let Some(batch) = state.get_replay_batch(first_uid + results.len() as u64)
         {
-            let pending =
-                PendingBatch { uid: batch.uid, revision: get_revision(state, batch.last_task_uid) };
-            let has_failed_task = (state.operator_failed_task_uids().iter())
-                .any(|uid| (batch.first_task_uid..=batch.last_task_uid).contains(uid));
-            match self.table.decide_batch(pending, has_failed_task, now) {
+            match self.decide_batch(state, batch, now) {
                 Ok(result) => {
                     outcome_count += result.outcomes.len();
                     results.push(result);
@@ -65,14 +63,28 @@ impl LeaderState {
         }
         results
     }
+
+    fn decide_batch(
+        &mut self,
+        state: &TaskState,
+        batch: &ReplayBatch,
+        now: Duration,
+    ) -> Result<BatchResult, FinishBlocker> {
+        if batch.sharded.is_some() {
+            let decision = batch.get_decision().ok_or(FinishBlocker::Undecided)?;
+            self.tables.finish_decided_batch(batch.uid, now)?;
+            return Ok(decision.result.clone());
+        }
+        let pending =
+            PendingBatch { uid: batch.uid, revision: get_revision(state, batch.last_task_uid) };
+        let has_failed_task = (state.operator_failed_task_uids().iter())
+            .any(|uid| (batch.first_task_uid..=batch.last_task_uid).contains(uid));
+        self.tables.get_first_table().decide_batch(pending, has_failed_task, now)
+    }
 }
 
 fn has_unfinished_batch(state: &TaskState) -> bool {
-    state.get_replay_batch(state.next_unfinished_batch_uid()).is_some()
-}
-
-fn count_voters(view: &ClusterView) -> usize {
-    view.voter_sets.iter().map(BTreeSet::len).max().unwrap_or(1)
+    state.next_unfinished_batch_uid() < state.count_decided_batches()
 }
 
 /// Returns the holders whose ids follow `node_id` cyclically, so that forwarded reads spread evenly.
@@ -85,6 +97,7 @@ pub(crate) struct BatchFinisher {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
     retention: Arc<RetentionPlanner>,
+    decider: Arc<BatchDecider>,
     leader: Mutex<Option<LeaderState>>,
     finish_wakeup: Notify,
     hold_wakeup: Notify,
@@ -95,10 +108,18 @@ impl BatchFinisher {
         context: Arc<ReplicaContext>,
         state: Arc<ReplicaState>,
         retention: Arc<RetentionPlanner>,
+        decider: Arc<BatchDecider>,
     ) -> Arc<Self> {
         let (leader, finish_wakeup, hold_wakeup) = Default::default();
-        let finisher =
-            Arc::new(Self { context, state, retention, leader, finish_wakeup, hold_wakeup });
+        let finisher = Arc::new(Self {
+            context,
+            state,
+            retention,
+            decider,
+            leader,
+            finish_wakeup,
+            hold_wakeup,
+        });
         finisher.context.register_service(&finisher, Self::handle_lease_request);
         finisher.context.register_service(&finisher, Self::handle_report);
         finisher.context.register_service(&finisher, Self::handle_release);
@@ -124,11 +145,13 @@ impl BatchFinisher {
                 let logged = state.lease_duration_millis().map(Duration::from_millis);
                 (state.next_unfinished_batch_uid(), logged.or(unlogged).unwrap_or_default())
             });
-            let mut table =
+            let table =
                 LeaseTable::new(config.clone(), finished_batch_count, now + max_lease_duration);
-            table.observe_log(finished_batch_count, count_voters(&consensus.get_view()), now);
+            let (mut tables, view) = (ShardTables::new(table), consensus.get_view());
+            let log_index = consensus.get_applied().index;
+            consensus.read_state(|state| tables.observe_log(state, log_index, &view, now));
             let members = MemberTracker::new(config.lease_duration, now);
-            *slot = Some(LeaderState { term, table, members, finish_blocker: None });
+            *slot = Some(LeaderState { term, tables, members, finish_blocker: None });
         }
         Some(action(slot.as_mut().filter(|leader| leader.term == term)?, now))
     }
@@ -141,6 +164,12 @@ impl BatchFinisher {
         let cause = match blocker {
             FinishBlocker::TooFewReports => "replicas to apply it".into(),
             FinishBlocker::Tie => "replicas with different results to recompute it".into(),
+            FinishBlocker::Undecided => {
+                format!(
+                    "equal reports from the shards {:?}",
+                    self.decider.list_awaited_shards(term)
+                )
+            }
             FinishBlocker::PreviousLeaderLeases => "the previous leader's leases to expire".into(),
             FinishBlocker::LeaseHolders(ids) => {
                 format!("the lease holders {}", join_member_names(view, &ids))
@@ -156,8 +185,9 @@ impl BatchFinisher {
             let mut conditions = BTreeMap::new();
             for (id, member) in &view.members {
                 let max_age = self.context.config.lease_duration;
+                let table = leader.tables.get_node_table(*id);
                 let condition = match leader.members.find_session(*id, max_age, now) {
-                    Some(id) if leader.table.is_on_probation(id, now) => MemberCondition::Slow,
+                    Some(id) if table.is_on_probation(id, now) => MemberCondition::Slow,
                     None if leader.members.is_absent(*id, now) => MemberCondition::Absent,
                     _ => MemberCondition::Ok,
                 };
@@ -188,9 +218,11 @@ impl BatchFinisher {
         self.with_leader_state(view.term, list).unwrap_or_default()
     }
 
-    fn update_table(&self, update: impl FnOnce(&mut LeaseTable, Duration)) {
+    fn update_table(&self, node_id: NodeId, update: impl FnOnce(&mut LeaseTable, Duration)) {
         if let Some(term) = self.context.consensus.get_view().get_leading_term() {
-            self.with_leader_state(term, |leader, now| update(&mut leader.table, now));
+            self.with_leader_state(term, |leader, now| {
+                update(leader.tables.get_node_table(node_id), now)
+            });
             self.wake_loops();
         }
     }
@@ -200,23 +232,46 @@ impl BatchFinisher {
         self.hold_wakeup.notify_one();
     }
 
-    async fn handle_report(self: Arc<Self>, report: Report) {
-        self.update_table(|table, now| _ = table.record_report(report, now));
+    /// Hands the shard's report to the decider. Returns whether the sender must recompute.
+    fn forward_report(&self, report: &mut Report) -> bool {
+        let report = MemberReport {
+            node_id: report.session.node_id,
+            session_nonce: report.session.nonce,
+            applied_batch_count: report.applied_batch_count,
+            work: std::mem::take(&mut report.shard_work),
+        };
+        self.decider.record_report(&self.context.consensus.get_view(), report)
+    }
+
+    async fn handle_report(self: Arc<Self>, mut report: Report) {
+        self.forward_report(&mut report);
+        self.record_report(report);
+    }
+
+    fn record_report(&self, report: Report) {
+        self.update_table(report.session.node_id, |table, now| {
+            _ = table.record_report(report, now)
+        });
     }
 
     async fn handle_release(self: Arc<Self>, Release(session): Release) {
-        self.update_table(|table, now| table.release_session(session, now));
+        self.update_table(session.node_id, |table, now| table.release_session(session, now));
     }
 
-    async fn handle_lease_request(self: Arc<Self>, request: LeaseRequest) -> Option<LeaseReply> {
+    async fn handle_lease_request(
+        self: Arc<Self>,
+        mut request: LeaseRequest,
+    ) -> Option<LeaseReply> {
+        let is_tied = self.forward_report(&mut request.report);
         let ReplicaContext { config, consensus, .. } = &*self.context;
         let (session, view) = (request.report.session, consensus.get_view());
         let term =
             view.get_leading_term().filter(|_| view.members.contains_key(&session.node_id))?;
         // A renewal can wait for a heartbeat. A replica without a lease needs the reply at once,
         // because it names the holders to forward searches to.
-        let is_renewal =
-            self.with_leader_state(term, |leader, now| leader.table.holds_lease(session, now));
+        let is_renewal = self.with_leader_state(term, |leader, now| {
+            leader.tables.get_node_table(session.node_id).holds_lease(session, now)
+        });
         let committed_log_index = match is_renewal {
             Some(true) => consensus.confirm_leadership_passively(term).await.ok()?,
             _ => consensus.confirm_leadership(term).await.ok()?,
@@ -224,7 +279,7 @@ impl BatchFinisher {
         // After the confirmation, the task state holds every batch that an earlier leader finished.
         let (finished_batch_count, committed_task_count, logged_millis) =
             consensus.read_state(|state| {
-                let task_count = count_registered_tasks(state);
+                let task_count = count_acknowledgeable_tasks(state);
                 (state.next_unfinished_batch_uid(), task_count, state.lease_duration_millis())
             });
         // A key change waits only for the members that its node knows, and the next leader may
@@ -235,20 +290,23 @@ impl BatchFinisher {
         let max_holder_count =
             if session.node_id == view.node_id { usize::MAX } else { MAX_NAMED_HOLDER_COUNT };
         self.retention.record_report(term, session.node_id, request.retention);
-        self.with_leader_state(term, |LeaderState { table, members, .. }, now| {
+        self.with_leader_state(term, |LeaderState { tables, members, .. }, now| {
             let has_retry_permit = members.record_request(&request, now);
-            if table.record_report(request.report, now) {
+            if tables.get_node_table(session.node_id).record_report(request.report, now) {
                 self.wake_loops();
             }
             let is_throttled = members.has_member_in_stage(CatchUpStage::BulkWritesThrottled);
-            let holders = table.list_timely_holders(now);
+            let lease_holders = (tables.list_timely_holders(session.node_id, now))
+                .flat_map(|holders| select_holders(&holders, session.node_id, max_holder_count))
+                .collect();
+            let table = tables.get_node_table(session.node_id);
             LeaseReply {
                 grant: duration.and_then(|duration| table.grant_lease(session, duration, now)),
                 committed_log_index,
                 committed_task_count,
                 finished_batch_count,
-                lease_holders: select_holders(&holders, session.node_id, max_holder_count),
-                must_recompute: table.must_recompute(session),
+                lease_holders,
+                must_recompute: is_tied || table.must_recompute(session),
                 has_retry_permit,
                 are_large_merges_deferred: is_throttled
                     || members.has_member_in_stage(CatchUpStage::MergesDeferred),
@@ -269,7 +327,7 @@ impl BatchFinisher {
                 }
             };
             let (command, mut is_blocked) =
-                self.plan_command(term, count_voters(&current_view)).unwrap_or_default();
+                self.plan_command(term, &current_view).unwrap_or_default();
             if let Some(command) = command {
                 if self.propose_command(term, command).await {
                     if self.context.consensus.read_state(has_unfinished_batch) {
@@ -291,17 +349,18 @@ impl BatchFinisher {
     }
 
     /// Returns the next entry to propose, and whether a batch is blocked.
-    fn plan_command(&self, term: u64, voter_count: usize) -> Option<(Option<Command>, bool)> {
+    fn plan_command(&self, term: u64, view: &ClusterView) -> Option<(Option<Command>, bool)> {
+        let log_index = self.context.consensus.get_applied().index;
         self.with_leader_state(term, |leader, now| {
             self.context.consensus.read_state(|state| {
-                leader.table.observe_log(state.next_unfinished_batch_uid(), voter_count, now);
+                leader.tables.observe_log(state, log_index, view, now);
                 // The logged duration bounds every lease that may run, so it falls only after those
                 // of the earlier leaders have expired.
                 let millis = self.context.config.lease_duration.as_millis() as u64;
                 let logged_millis = state.lease_duration_millis();
                 if logged_millis < Some(millis)
                     || (logged_millis > Some(millis)
-                        && leader.table.have_previous_leases_expired(now))
+                        && leader.tables.get_first_table().have_previous_leases_expired(now))
                 {
                     return (Some(Command::SetLeaseDuration { millis }), false);
                 }
@@ -347,7 +406,7 @@ impl BatchFinisher {
         loop {
             let term = self.context.consensus.get_view().get_leading_term();
             let plan = term.and_then(|term| {
-                self.with_leader_state(term, |leader, now| leader.table.plan_holds(now))
+                self.with_leader_state(term, |leader, now| leader.tables.plan_holds(now))
             });
             let (requests, is_any_behind) = plan.unwrap_or_default();
             calls.extend(requests.into_iter().map(|request| self.request_hold(request)));
@@ -365,7 +424,7 @@ impl BatchFinisher {
         let Some(member) = view.members.get(&request.session.node_id) else { return };
         let timeout = self.context.config.lease_duration;
         if let Ok(report) = self.context.endpoint.call(&member.address, &request, timeout).await {
-            self.update_table(|table, now| _ = table.record_report(report, now));
+            self.record_report(report);
         }
     }
 

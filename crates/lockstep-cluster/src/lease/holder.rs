@@ -257,6 +257,7 @@ impl LeaseHolder {
             applied_batch_count,
             held_batch_count: self.lease_state.load().get_held_batch_count(progress.session_nonce),
             batches: batches.cloned().collect(),
+            shard_work: progress.shard_work.clone(),
             session: self.get_session_id(progress.session_nonce),
         }
     }
@@ -275,17 +276,53 @@ impl LeaseHolder {
             }
             session = report.session;
             let last_batch = report.batches.last().map(|batch| batch.result.position.batch_uid);
-            if last_batch.is_some() && (report.applied_batch_count, last_batch) > last_sent_counts {
+            if (report.applied_batch_count, last_batch) <= last_sent_counts {
+                continue;
+            }
+            let unfinished_count = match last_batch {
+                Some(_) => report.batches.len() as u64,
+                None => self.count_unfinished_decisions(report.applied_batch_count),
+            };
+            if unfinished_count > 0 {
                 last_sent_counts = (report.applied_batch_count, last_batch);
                 // The reply is empty, so a distant leader's must not delay the next report.
                 let next_report_at = Instant::now() + self.context.config.finish_grouping_interval;
                 self.context
                     .call_leader(&report, self.context.config.finish_grouping_interval)
                     .await;
-                if report.batches.len() > 1 {
+                if unfinished_count > 1 {
                     sleep_until(next_report_at).await;
                 }
             }
+        }
+    }
+
+    /// A decided batch has its result in the log, so the leader needs only `applied_batch_count`.
+    fn count_unfinished_decisions(&self, applied_batch_count: u64) -> u64 {
+        self.context.consensus.read_state(|state| {
+            let count = applied_batch_count.saturating_sub(state.next_unfinished_batch_uid());
+            count * u64::from(state.is_sharded())
+        })
+    }
+
+    /// Sends the shard's report on each undecided batch at once, whatever other message is in flight.
+    pub(crate) async fn run_shard_reporter(self: Arc<Self>) {
+        let mut progress = self.state.watch_progress();
+        let (mut calls, mut sent_sequence) = (FuturesUnordered::new(), 0);
+        let context = &*self.context;
+        loop {
+            let has_new_report = |progress: &Progress| {
+                progress.shard_work.has_report() && progress.shard_work.sequence != sent_sequence
+            };
+            let report = tokio::select! {
+                biased;
+                Some(_) = calls.next() => continue,
+                Ok(progress) = progress.wait_for(has_new_report) => self.build_report(&progress),
+            };
+            sent_sequence = report.shard_work.sequence;
+            calls.push(
+                async move { context.call_leader(&report, context.config.lease_duration).await },
+            );
         }
     }
 

@@ -6,7 +6,7 @@ use lockstep_runtime::{Lane, Request};
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::replica::{BatchReport, CatchUpStage};
+use crate::replica::{BatchReport, CatchUpStage, ShardWork};
 use crate::retention::RetentionReport;
 
 /// Bounds a report and a `FinishBatch` entry. The batch that crosses the limit is included.
@@ -27,6 +27,8 @@ pub(super) struct Report {
     /// The session gives no fresh answer from a version with fewer batches.
     pub held_batch_count: u64,
     pub batches: Vec<BatchReport>,
+    #[serde(default, skip_serializing_if = "ShardWork::is_unused")]
+    pub shard_work: ShardWork,
 }
 
 impl Request for Report {
@@ -81,7 +83,8 @@ pub(super) struct LeaseReply {
     pub committed_log_index: u64,
     pub committed_task_count: u64,
     pub finished_batch_count: u64,
-    /// Other nodes that hold a lease and keep up. Only the leader gets the complete list.
+    /// Other nodes that hold a lease and keep up, from the requester's shard and then from each
+    /// other one. Only the leader gets the complete list.
     pub lease_holders: Vec<NodeId>,
     pub must_recompute: bool,
     pub has_retry_permit: bool,

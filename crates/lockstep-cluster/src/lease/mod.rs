@@ -10,7 +10,7 @@
 //! | Side | With I/O | Pure |
 //! | --- | --- | --- |
 //! | Replica | `holder` | `freshness` |
-//! | Leader | `finisher` | `table`, `agreement`, `lag`, `members` |
+//! | Leader | `finisher` | `table`, `shard_tables`, `agreement`, `lag`, `members` |
 
 mod agreement;
 mod finisher;
@@ -19,6 +19,7 @@ mod holder;
 mod lag;
 mod members;
 mod messages;
+mod shard_tables;
 mod table;
 
 pub(crate) use finisher::BatchFinisher;

@@ -5,15 +5,19 @@
 //! *retention floor* is the first retained batch. Locks are taken in this order: the lease table,
 //! the task state, the progress.
 
+mod agreement;
 mod context;
 mod peer_keys;
 mod position;
+mod shard_work;
 mod state;
 mod status;
 
 pub use crate::replica_config::ReplicaConfig;
+pub(crate) use agreement::{Agreement, find_agreement_by};
 pub(crate) use context::{ReplicaContext, join_member_names};
 pub(crate) use peer_keys::PeerKeys;
 pub(crate) use position::*;
+pub(crate) use shard_work::{BatchRevision, Computation, ShardWork};
 pub(crate) use state::{CopiedBatch, Progress, ReplicaState, Restore};
 pub use status::*;

@@ -39,6 +39,12 @@ pub(crate) fn count_registered_tasks(state: &TaskState) -> u64 {
     state.last_task_uid().map_or(0, |uid| uid + 1)
 }
 
+/// Every acknowledged task has a lower uid. With shards, a task is acknowledged once it is decided.
+pub(crate) fn count_acknowledgeable_tasks(state: &TaskState) -> u64 {
+    let undecided_uid = state.get_undecided_batch().map(|(batch, _)| batch.first_task_uid);
+    undecided_uid.filter(|_| state.is_sharded()).unwrap_or_else(|| count_registered_tasks(state))
+}
+
 pub(crate) fn get_retention_floor(state: &TaskState) -> BatchUid {
     count_batches(state.retention().floor)
 }

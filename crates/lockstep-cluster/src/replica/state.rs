@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
-    ApplierPhase, BatchReport, ReplicaContext, ReplicaCounters, count_batches, count_tasks,
-    get_revision,
+    ApplierPhase, BatchReport, ReplicaContext, ReplicaCounters, ShardWork, count_batches,
+    count_tasks, get_revision,
 };
 
 /// What the applier must do before it applies another batch.
@@ -51,6 +51,7 @@ pub(crate) struct Progress {
     pub unverified_reports: VecDeque<BatchReport>,
     /// The copied batches that the local log has not confirmed yet, oldest first.
     pub copied_batches: VecDeque<CopiedBatch>,
+    pub shard_work: ShardWork,
     /// Whether index files are unreadable. The node serves on while it copies them from a peer.
     pub needs_replacement: bool,
     pub is_shutting_down: bool,
@@ -68,6 +69,7 @@ impl Progress {
             unverified_base: None,
             unverified_reports: VecDeque::new(),
             copied_batches: VecDeque::new(),
+            shard_work: ShardWork::default(),
             needs_replacement: false,
             is_shutting_down: false,
         }
@@ -287,6 +289,7 @@ impl ReplicaState {
             progress.unverified_reports.clear();
             progress.matched_position = None;
             progress.copied_batches.clear();
+            progress.shard_work.set_computation(None);
             update(progress);
             progress.staged_position = progress.position;
             self.update_serving_state(|state| {

@@ -76,7 +76,12 @@ async fn check_task_is_unconfirmed(
     let reject = |code, message| Err(AttemptError::Rejected(ApiError::new(code, message)));
     let needs_fence = node.consensus.read_state(|state| {
         let is_unfinished = !state.get_task(task_uid)?.status.is_finished();
-        Some(is_unfinished && !state.operator_failed_task_uids().contains(&task_uid))
+        // With shards no search shows an undecided task, and the log refuses to fail any other.
+        Some(
+            is_unfinished
+                && !state.is_sharded()
+                && !state.operator_failed_task_uids().contains(&task_uid),
+        )
     });
     match needs_fence {
         // A task that is registered meanwhile would be failed without a fence.

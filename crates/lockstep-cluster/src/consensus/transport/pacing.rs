@@ -47,16 +47,18 @@ impl ReadReplicaPacer {
 }
 
 async fn run_releases(context: Arc<Context>, released: Arc<Notify>) {
-    let (mut applied, mut released_batch_uid) = (context.stores.state.watch_applied(), None);
+    let (mut applied, mut released_input) = (context.stores.state.watch_applied(), None);
     loop {
         let view = context.views.wait_for_view(|view| view.get_leading_term().is_some()).await;
         if applied.changed().await.is_err() {
             return;
         }
         // In a large cluster other entries, mostly `FinishBatch`, travel with the next batch.
-        let batch_uid =
-            context.stores.state.read_state(|state| state.tasks.last_started_batch_uid());
-        if std::mem::replace(&mut released_batch_uid, batch_uid) == batch_uid && view.is_large() {
+        let input = context.stores.state.read_state(|state| {
+            let revision = state.tasks.get_undecided_batch().map(|(_, batch)| batch.revision);
+            Some((state.tasks.last_started_batch_uid()?, revision))
+        });
+        if std::mem::replace(&mut released_input, input) == input && view.is_large() {
             continue;
         }
         sleep(RELEASE_DELAY).await;

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use lockstep_types::{BatchResult, BatchUid, NodeId};
 
-use super::agreement::{Agreement, find_agreement};
+use super::agreement::find_agreement;
 use super::lag::{CountHistory, LATENESS_HALF_LIFE, Probation};
 use super::messages::{Grant, HoldRequest, Report, SessionId};
-use crate::replica::{BatchReport, PendingBatch, ReplicaConfig};
+use crate::replica::{Agreement, BatchReport, PendingBatch, ReplicaConfig};
 
 /// A session is forgotten after this many lease periods without a message.
 const SESSION_TIMEOUT_LEASE_PERIODS: u32 = 5;
@@ -27,6 +27,8 @@ pub(super) enum FinishBlocker {
     TooFewReports,
     /// No result has both enough reports and a strict plurality.
     Tie,
+    /// The batch of a sharded cluster has no decision in the log.
+    Undecided,
     PreviousLeaderLeases,
     LeaseHolders(BTreeSet<NodeId>),
 }
@@ -77,6 +79,9 @@ pub(super) struct LeaseTable {
     due_counts: CountHistory,
     /// The batches that enough replicas have published to agree on a result.
     agreed_counts: CountHistory,
+    /// In a sharded cluster, the number of batches whose results the log holds, which replaces the
+    /// agreement of this table's replicas, and whether their shard is suspended.
+    decisions: Option<(u64, bool)>,
     sessions: BTreeMap<SessionId, Session>,
 }
 
@@ -92,9 +97,24 @@ impl LeaseTable {
             decided_batch_count: finished_batch_count,
             due_counts: CountHistory::new(finished_batch_count, config.max_lag_behind_majority),
             agreed_counts: CountHistory::new(0, config.max_lag_behind_agreement),
+            decisions: None,
             sessions: BTreeMap::new(),
             config,
         }
+    }
+
+    /// Returns the table of a further shard.
+    pub fn create_empty_table(&self) -> Self {
+        Self::new(self.config.clone(), self.decided_batch_count, self.previous_leases_expire_at)
+    }
+
+    /// Moves the sessions of `node_id`, with their leases, to `target`.
+    pub fn move_sessions(&mut self, node_id: NodeId, target: &mut Self) {
+        target.sessions.extend(self.sessions.extract_if(.., |id, _| id.node_id == node_id));
+    }
+
+    pub fn observe_decisions(&mut self, logged_batch_count: u64, is_suspended: bool) {
+        self.decisions = Some((logged_batch_count, is_suspended));
     }
 
     /// Records the log's number of finished batches and of voters.
@@ -238,11 +258,13 @@ impl LeaseTable {
         let mut counts = Vec::from_iter(counts_by_node.into_values());
         counts.sort_unstable_by(|left, right| right.cmp(left));
         let get_count_on = |node_count: usize| counts.get(node_count - 1).copied().unwrap_or(0);
-        self.agreed_counts.record_count(get_count_on(self.get_min_report_count()), now);
+        let (agreed_count, is_suspended) =
+            self.decisions.unwrap_or_else(|| (get_count_on(self.get_min_report_count()), false));
+        self.agreed_counts.record_count(agreed_count, now);
         let majority_count = get_count_on(self.get_majority_size(now));
         // One stuck node in a bare majority must not block every task for good. Once that majority
         // holds its searches for a finished batch, later batches need not wait again.
-        let max_lag = match majority_count < self.decided_batch_count {
+        let max_lag = match is_suspended || majority_count < self.decided_batch_count {
             true => Duration::ZERO,
             false => self.config.max_lag_behind_agreement,
         };
@@ -276,6 +298,21 @@ impl LeaseTable {
             true => session.get_report(batch).is_some(),
             false => session.count_covered_batches() > batch.uid,
         };
+        self.check_coverage(is_covered, now)?;
+        self.record_finish(batch.uid);
+        Ok(result)
+    }
+
+    /// Fails while a lease may allow a fresh answer without the batch `uid`.
+    pub fn check_holders(&self, uid: BatchUid, now: Duration) -> Result<(), FinishBlocker> {
+        self.check_coverage(|session| session.count_covered_batches() > uid, now)
+    }
+
+    fn check_coverage(
+        &self,
+        is_covered: impl Fn(&Session) -> bool,
+        now: Duration,
+    ) -> Result<(), FinishBlocker> {
         let missing_holders = self.iterate_holders(now).filter(|(_, session)| !is_covered(session));
         let missing_holders = BTreeSet::from_iter(missing_holders.map(|(id, _)| id.node_id));
         if !missing_holders.is_empty() {
@@ -284,8 +321,12 @@ impl LeaseTable {
         if !self.have_previous_leases_expired(now) {
             return Err(FinishBlocker::PreviousLeaderLeases);
         }
-        self.decided_batch_count = self.decided_batch_count.max(batch.uid + 1);
-        Ok(result)
+        Ok(())
+    }
+
+    /// Makes every later grant require the batch `uid`.
+    pub fn record_finish(&mut self, uid: BatchUid) {
+        self.decided_batch_count = self.decided_batch_count.max(uid + 1);
     }
 
     /// A tie that lasts a lease period is recomputed.

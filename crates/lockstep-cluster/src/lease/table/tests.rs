@@ -61,7 +61,7 @@ impl Fixture {
             AppliedPosition { batch_uid: 0, task_uid: 0, digest: Digest([digest_byte; 32]) };
         let result = BatchResult { position, outcomes: vec![] };
         let batches = vec![BatchReport { revision: 0, result }];
-        let report = Report { session, applied_batch_count: 1, held_batch_count: 0, batches };
+        let report = Report { session, applied_batch_count: 1, batches, ..Report::default() };
         self.table.record_report(report, self.now);
     }
 
@@ -196,7 +196,7 @@ fn only_progress_or_a_result_is_news() {
     for (applied_batch_count, held_batch_count, expected) in
         [(1, 0, false), (2, 0, true), (2, 3, true), (2, 3, false)]
     {
-        let report = Report { session, applied_batch_count, held_batch_count, batches: vec![] };
+        let report = Report { session, applied_batch_count, held_batch_count, ..Report::default() };
         assert_eq!(fixture.table.record_report(report, fixture.now), expected);
     }
     let batches = vec![fixture.table.sessions[&session].reports[&0].1.clone()];

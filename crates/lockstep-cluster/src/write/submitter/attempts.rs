@@ -18,6 +18,7 @@ use crate::clock::LEADER_TIME_VERSION;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
+use crate::placement::wait_for_task_decision;
 use crate::write::arrival::ArrivalClaim;
 use crate::write::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_stopped_clock_error,
@@ -170,6 +171,11 @@ impl SubmitTask {
         loop {
             // `Held` may answer an earlier attempt of a write that was held.
             if let WriteStatus::Registered(task) = self.wait_for_decision(submitter).await? {
+                if task.needs_decision {
+                    let (context, config) =
+                        (&submitter.node.replica.context, &submitter.node.config);
+                    wait_for_task_decision(context, task.uid, config.write_timeout).await?;
+                }
                 return Ok(task);
             }
         }
