@@ -4,23 +4,25 @@
 //! task, or a wrong payload or timestamp, changes both the state and its digest. Records are
 //! stored in content-addressed files, which makes snapshot transfers incremental.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use lockstep_runtime::{Disk, OpenMode, PageErrorCounter};
 use lockstep_types::{
-    ApiError, AppliedPosition, BatchInput, BatchResult, BatchUid, Checkpoint, Digest, EngineError,
-    ErrorCode, IndexEngine, IndexFile, IndexOperation, TaskOutcome, TimestampMicros,
-    VerifiedPayload, WriteSet,
+    ApiError, AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint,
+    Digest, EngineError, ErrorCode, IndexEngine, IndexFile, IndexOperation, ShardContext, ShardId,
+    ShardReport, TaskOutcome, TimestampMicros, Verdict, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::config::INDEX_DIRECTORY;
 use crate::environment::{DiskImage, SimulatedDisk};
+use crate::shard_model::{ShardState, combine_reports};
 
+pub const VALID_INDEX: &str = "parts";
 /// A task for this index panics on every replica, until an operator fails it.
 pub const PANICKING_INDEX: &str = "panicking";
 /// A task for this index fails with an error that its input causes.
@@ -49,6 +51,15 @@ impl Record {
 pub struct Version {
     pub position: Option<AppliedPosition>,
     pub records: Vec<Record>,
+    /// `None` before the first split.
+    pub shard_state: Option<ShardState>,
+}
+
+impl Version {
+    fn get_shard_state(&self) -> ShardState {
+        let create_state = || ShardState::from_unsharded(self.position, VALID_INDEX);
+        self.shard_state.clone().unwrap_or_else(create_state)
+    }
 }
 
 /// What happens to every search on one node.
@@ -234,7 +245,33 @@ impl ModelEngine {
     fn read_version(&self, checkpoint: &Checkpoint) -> Result<Version, EngineError> {
         let files = checkpoint.files.iter().map(|file| self.read_records(*file));
         let records = files.collect::<Result<Vec<_>, _>>()?.concat();
-        Ok(Version { position: Some(checkpoint.position), records })
+        let shard_state = postcard::from_bytes(&checkpoint.manifest).ok();
+        Ok(Version { position: Some(checkpoint.position), records, shard_state })
+    }
+
+    /// Returns the version to which `batch` applies, unless a fault prevents that.
+    fn begin_batch(&self, batch: &BatchInput) -> Result<Arc<Version>, EngineError> {
+        if self.state.lock().is_stalled {
+            return Err(io::Error::other("the engine is stalled").into());
+        }
+        if self.has_index_fault(IndexFault::CorruptBatches) {
+            return Err(EngineError::Corrupt("model".into()));
+        }
+        if self.has_index_fault(IndexFault::PanickingBatches) {
+            self.state.lock().panic_count += 1;
+            return Err(EngineError::Bug("model".into()));
+        }
+        let version = self.get_newest_version().expect("I3: a batch is applied without a version");
+        let expected_uid = version.position.map_or(0, |position| position.batch_uid + 1);
+        assert_eq!(batch.uid, expected_uid, "I3: a batch is applied out of order");
+        let task_uids = batch.tasks.iter().map(|task| task.uid);
+        let expected_uids = (version.records.len() as u64..).take(batch.tasks.len());
+        assert!(task_uids.eq(expected_uids), "I3: a task is applied out of order");
+        Ok(version)
+    }
+
+    fn take_wrong_content(&self) -> Option<Digest> {
+        self.state.lock().wrong_content.take()
     }
 
     fn get_size(&self, path: &Path) -> io::Result<u64> {
@@ -326,24 +363,12 @@ impl IndexEngine for ModelEngine {
     }
 
     fn stage_batch(&self, batch: &BatchInput) -> Result<BatchResult, EngineError> {
-        if self.state.lock().is_stalled {
-            return Err(io::Error::other("the engine is stalled").into());
-        }
-        if self.has_index_fault(IndexFault::CorruptBatches) {
-            return Err(EngineError::Corrupt("model".into()));
-        }
-        if self.has_index_fault(IndexFault::PanickingBatches) {
-            self.state.lock().panic_count += 1;
-            return Err(EngineError::Bug("model".into()));
-        }
-        let version = self.get_newest_version().expect("I3: a batch is applied without a version");
-        let Version { position, mut records } = Version::clone(&version);
-        let expected_uid = position.map_or(0, |position| position.batch_uid + 1);
-        assert_eq!(batch.uid, expected_uid, "I3: a batch is applied out of order");
+        let Version { position, mut records, shard_state } =
+            Version::clone(&*self.begin_batch(batch)?);
+        assert!(shard_state.is_none(), "batch {} follows a split, and has no decision", batch.uid);
         let mut digest = position.map(|position| position.digest).unwrap_or_default();
         let mut outcomes = Vec::new();
         for task in &batch.tasks {
-            assert_eq!(task.uid, records.len() as u64, "I3: a task is applied out of order");
             let mut record = Record { enqueued_at: task.enqueued_at, content: None };
             let mut outcome = TaskOutcome::default();
             match (task.operation.as_ref().and_then(IndexOperation::index_uid), &task.payload) {
@@ -356,16 +381,50 @@ impl IndexEngine for ModelEngine {
                 }
                 _ => {}
             }
-            record.content = self.state.lock().wrong_content.take().or(record.content);
+            record.content = self.take_wrong_content().or(record.content);
             digest = record.extend_digest(digest);
             records.push(record);
             outcomes.push(outcome);
         }
         let task_uid = records.len() as u64 - 1;
         let position = AppliedPosition { batch_uid: batch.uid, task_uid, digest };
-        let version = Arc::new(Version { position: Some(position), records });
+        let version = Arc::new(Version { position: Some(position), records, shard_state: None });
         self.state.lock().staged_versions.push_back(version);
         Ok(BatchResult { position, outcomes })
+    }
+
+    fn compute_shard_batch(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+    ) -> Result<ShardReport, EngineError> {
+        let state = self.begin_batch(batch)?.get_shard_state();
+        state.compute_report(batch, context, || self.take_wrong_content())
+    }
+
+    fn combine_reports(
+        &self,
+        reports: &BTreeMap<ShardId, ShardReport>,
+    ) -> Result<Verdict, EngineError> {
+        Ok(combine_reports(reports))
+    }
+
+    fn stage_decided_batch(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+        decision: &BatchDecision,
+    ) -> Result<BatchResult, EngineError> {
+        let previous = self.begin_batch(batch)?;
+        let mut state = previous.get_shard_state();
+        let (records, result) =
+            state.apply_decision(batch, context, decision, || self.take_wrong_content())?;
+        self.state.lock().staged_versions.push_back(Arc::new(Version {
+            position: Some(result.position),
+            records: [&previous.records[..], &records].concat(),
+            shard_state: Some(state),
+        }));
+        Ok(result)
     }
 
     fn publish_batches(&self, last_uid: BatchUid) {
@@ -388,12 +447,9 @@ impl IndexEngine for ModelEngine {
             files.push(file);
         }
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
-        Ok(Some(self.track_checkpoint(Checkpoint {
-            position,
-            files,
-            manifest: Vec::new(),
-            shard: 0,
-        })))
+        let manifest = version.shard_state.as_ref().map(encode_value).unwrap_or_default();
+        let shard = version.shard_state.as_ref().map_or(0, |state| state.shard);
+        Ok(Some(self.track_checkpoint(Checkpoint { position, files, manifest, shard })))
     }
 
     fn commit_checkpoint(&self, checkpoint: &Arc<Checkpoint>) -> Result<(), EngineError> {
@@ -552,7 +608,7 @@ fn decode_manifest(manifest: &[u8]) -> Result<Checkpoint, EngineError> {
         .ok_or_else(|| EngineError::Corrupt("the manifest is corrupt".into()))
 }
 
-fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard supports the model's types")
 }
 

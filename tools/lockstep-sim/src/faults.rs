@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use lockstep_cluster::ClusterConfig;
 use lockstep_runtime::Random;
+use lockstep_tasks::FIRST_SHARD;
+use lockstep_types::ShardId;
 use strum::VariantArray;
 
 use crate::checker::has_recovered;
@@ -22,6 +24,7 @@ use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, Process, STEP_DURATION};
 use crate::simulation::Simulation;
 
 const MAX_HOST_COUNT: usize = 7;
+const MAX_SHARDED_HOST_COUNT: usize = 12;
 const MIN_VOTER_COUNT: usize = 3;
 /// Two clocks then differ by at most 8.3%. Leases allow for 10%.
 const MAX_CLOCK_DRIFT: f64 = 0.04;
@@ -52,6 +55,15 @@ enum Fault {
     AddMember,
     RemoveMember,
     TransferLeadership,
+    /// Stops most or all members of a shard.
+    ShardOutage,
+    AddShardMember,
+}
+
+impl Fault {
+    fn needs_shards(self) -> bool {
+        matches!(self, Self::ShardOutage | Self::AddShardMember)
+    }
 }
 
 pub struct FaultInjector {
@@ -64,13 +76,14 @@ pub struct FaultInjector {
     old_images: BTreeMap<usize, DiskImage>,
     /// The hosts whose rollback the cluster has not yet repaired.
     rolled_back_indexes: BTreeSet<usize>,
+    has_shards: bool,
 }
 
 impl FaultInjector {
     pub fn new(random: &SeededRandom) -> Self {
         let probability = random.choose_item(&[0.2, 0.4, 0.8]);
         let mut enabled_faults = Fault::VARIANTS.to_vec();
-        enabled_faults.retain(|_| random.sample_bool(probability));
+        enabled_faults.retain(|fault| !fault.needs_shards() && random.sample_bool(probability));
         enabled_faults.push(random.choose_item(&[Fault::Crash, Fault::Partition]));
         Self {
             enabled_faults,
@@ -79,7 +92,38 @@ impl FaultInjector {
             active_faults: BTreeMap::new(),
             old_images: BTreeMap::new(),
             rolled_back_indexes: BTreeSet::new(),
+            has_shards: false,
         }
+    }
+
+    pub fn with_shards(random: &SeededRandom) -> Self {
+        let mut injector = Self { has_shards: true, ..Self::new(random) };
+        let faults = [Fault::ShardOutage, Fault::ShardOutage, Fault::AddShardMember];
+        injector.enabled_faults.extend(faults.into_iter().filter(|_| random.sample_bool(0.5)));
+        injector.next_fault_at = random.sample_millis(0..8000);
+        injector
+    }
+
+    /// Stops every member of a shard without voters until the next healing, and returns that shard.
+    pub fn stop_whole_shard(&mut self, simulation: &mut Simulation) -> Option<ShardId> {
+        let random = simulation.random.clone();
+        let shard =
+            Some(random.choose_item(&simulation.list_shards())).filter(|it| *it != FIRST_SHARD)?;
+        // A later split or member would take a part of the shard out of the outage.
+        let is_final = simulation.read_newest_state(|state| {
+            let is_admitted = |host: &Host| state.get_member_shard(&host.config.name).is_some();
+            state.get_pending_split().is_none() && simulation.list_members().all(is_admitted)
+        })?;
+        is_final.then_some(())?;
+        tracing::info!(shard, "a shard stops");
+        for index in simulation.list_shard_hosts(shard) {
+            let fault = random.choose_item(&[Fault::Crash, Fault::Crash, Fault::Pause]);
+            let duration = Duration::from_secs(3600);
+            if self.start_fault(simulation, fault, index, duration).is_none() {
+                self.start_fault(simulation, Fault::Crash, index, duration);
+            }
+        }
+        Some(shard)
     }
 
     pub fn inject_due_faults(&mut self, simulation: &mut Simulation) {
@@ -258,7 +302,28 @@ impl FaultInjector {
             | Fault::DivergentReplica => {
                 self.damage_host(simulation, fault, index, outage)?;
             }
-            Fault::AddMember => add_host(simulation)?,
+            Fault::AddMember => {
+                add_host(
+                    simulation,
+                    if self.has_shards { MAX_SHARDED_HOST_COUNT } else { MAX_HOST_COUNT },
+                )?;
+            }
+            Fault::AddShardMember => {
+                (simulation.hosts.len() < MAX_SHARDED_HOST_COUNT).then_some(())?;
+                simulation.add_shard_member(random.choose_item(&simulation.list_shards()));
+            }
+            Fault::ShardOutage => {
+                let indexes =
+                    simulation.list_shard_hosts(random.choose_item(&simulation.list_shards()));
+                for index in indexes.into_iter().filter(|_| random.sample_bool(0.85)) {
+                    let duration = duration + random.sample_millis(0..3000);
+                    simulation.hosts[index].stop_process(
+                        now,
+                        Outage { duration, ..outage },
+                        random,
+                    );
+                }
+            }
             Fault::RemoveMember => {
                 let voters = simulation.checker.lock().list_voter_hosts();
                 let is_remaining =
@@ -345,7 +410,8 @@ impl FaultInjector {
             0 => simulation.hosts[0].config.peers.len(),
             count => count,
         };
-        if self.enabled_faults.contains(&Fault::RemoveMember) {
+        // A shard has at most as many members that count.
+        if self.has_shards || self.enabled_faults.contains(&Fault::RemoveMember) {
             voter_count = voter_count.min(MIN_VOTER_COUNT);
         }
         (voter_count - 1) / 2
@@ -443,8 +509,8 @@ fn create_partition(simulation: &Simulation, target_index: usize) {
     tracing::info!(?links, "links blocked");
 }
 
-fn add_host(simulation: &mut Simulation) -> Option<()> {
-    let index = Some(simulation.hosts.len()).filter(|index| *index < MAX_HOST_COUNT)?;
+fn add_host(simulation: &mut Simulation, max_host_count: usize) -> Option<()> {
+    let index = Some(simulation.hosts.len()).filter(|index| *index < max_host_count)?;
     let config = ClusterConfig {
         name: format_host_name(index),
         peers: create_peers([index]),

@@ -21,6 +21,8 @@ mod run;
 #[cfg(test)]
 mod scenarios;
 mod searches;
+mod shard_model;
+mod sharded_workload;
 mod simulation;
 mod workload;
 
@@ -51,6 +53,11 @@ thread_local! {
 /// Runs one simulation. The error describes the first violated invariant or panic.
 pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
     run_isolated(seed, move || run::run_simulation(seed))
+}
+
+/// Like [`run_seed`], with a cluster that has or gains shards.
+pub fn run_sharded_seed(seed: u64) -> Result<RunSummary, String> {
+    run_isolated(seed, move || run::run_sharded_simulation(seed))
 }
 
 fn run_isolated<T: Send + 'static>(

@@ -18,20 +18,24 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Simulates clusters with shards. A seed then selects another run.
+    #[arg(long)]
+    shards: bool,
     /// Prints the log with this filter, such as `info,openraft=off`.
     #[arg(long)]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, log } = Arguments::parse();
+    let Arguments { seed, count, shards, log } = Arguments::parse();
     if let Some(filter) = log {
         lockstep_sim::install_logger(&filter);
     }
+    let run_seed = if shards { lockstep_sim::run_sharded_seed } else { lockstep_sim::run_seed };
     let summaries: Vec<_> = (seed..seed.saturating_add(count))
         .par_bridge()
         .filter_map(|seed| {
-            lockstep_sim::run_seed(seed).inspect_err(|error| println!("seed {seed}: {error}")).ok()
+            run_seed(seed).inspect_err(|error| println!("seed {seed}: {error}")).ok()
         })
         .collect();
     let mut totals = BTreeMap::<_, u64>::new();

@@ -4,14 +4,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use lockstep_tasks::FIRST_SHARD;
+use lockstep_types::ShardId;
+
 use crate::RunSummary;
 use crate::config::PAYLOAD_DIRECTORY;
 use crate::faults::FaultInjector;
-use crate::host::Host;
+use crate::sharded_workload::{create_index_creation, start_random_split};
 use crate::simulation::Simulation;
-use crate::workload::Workload;
+use crate::workload::{Workload, start_request};
 
 const FAULT_PERIOD: Duration = Duration::from_secs(25);
+const SHARDED_FAULT_PERIOD: Duration = Duration::from_secs(35);
+/// This many members that ask for a shard are enough to create it.
+const FULL_SHARD_MEMBER_COUNT: usize = 3;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 const OPERATOR_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -39,8 +45,74 @@ pub fn run_simulation(seed: u64) -> RunSummary {
         simulation.checker.lock().count_event("runs with progress during a lasting minority fault");
         faults.heal_faults(simulation);
     }
-    if let Err(reason) =
-        run_until(simulation, &workload, |simulation| check_convergence(simulation))
+    finish_run(simulation, &workload)
+}
+
+/// The faults begin before or after the first split. Then a whole shard stops, and the others must
+/// make progress.
+pub fn run_sharded_simulation(seed: u64) -> RunSummary {
+    let simulation = &mut Simulation::with_shards(seed);
+    let random = simulation.random.clone();
+    let mut faults = FaultInjector::with_shards(&random);
+    let workload = Workload::new(&random);
+    let split_probability = random.choose_item(&[0.03, 0.3]);
+    while simulation.now < SHARDED_FAULT_PERIOD {
+        simulation.run_steps(OPERATOR_INTERVAL, |simulation| {
+            faults.inject_due_faults(simulation);
+            workload.start_due_operations(simulation);
+        });
+        workload.run_operator(simulation);
+        if random.sample_bool(split_probability) {
+            start_random_split(simulation);
+        }
+    }
+    faults.heal_faults(simulation);
+    if let Some(shard) = faults.stop_whole_shard(simulation) {
+        if let Err(reason) = run_without_shard(simulation, &workload, shard) {
+            panic!("liveness without shard {shard}: {reason}");
+        }
+        simulation.checker.lock().count_event("runs with progress without a shard");
+        faults.heal_faults(simulation);
+    }
+    finish_run(simulation, &workload)
+}
+
+/// Runs until `shard` is suspended, and a later write to the first shard is finished.
+fn run_without_shard(
+    simulation: &mut Simulation,
+    workload: &Workload,
+    shard: ShardId,
+) -> Result<(), String> {
+    let (started_at, mut write_ids) = (simulation.now, Vec::new());
+    while simulation.now < started_at + PROGRESS_TIMEOUT {
+        if simulation.read_newest_state(|state| state.is_shard_suspended(shard)) == Some(true) {
+            let checker = simulation.checker.lock();
+            let mut uids = write_ids.iter().flat_map(|id| checker.writes.get_acknowledged_uid(*id));
+            if uids.any(|uid| uid < checker.get_finished_task_count()) {
+                return Ok(());
+            }
+            drop(checker);
+            let request = create_index_creation("probe", &[FIRST_SHARD]);
+            write_ids.push(start_request(simulation, simulation.choose_member(), request));
+        }
+        workload.run_operator(simulation);
+        simulation.run_steps(OPERATOR_INTERVAL, |it| workload.start_due_operations(it));
+    }
+    log_statuses(simulation);
+    Err(format!("after {PROGRESS_TIMEOUT:?}, none of {} writes is finished", write_ids.len()))
+}
+
+fn log_statuses(simulation: &Simulation) {
+    for (host, node) in
+        simulation.hosts.iter().filter_map(|it| it.process.as_ref().zip(it.get_node()))
+    {
+        let _context = host.executor.runtime.enter();
+        tracing::error!(status = ?node.get_node_status());
+    }
+}
+
+fn finish_run(simulation: &mut Simulation, workload: &Workload) -> RunSummary {
+    if let Err(reason) = run_until(simulation, workload, |simulation| check_convergence(simulation))
     {
         panic!("liveness after healing: {reason}");
     }
@@ -71,9 +143,7 @@ fn run_until(
             }
         };
         if simulation.now > started_at + PROGRESS_TIMEOUT {
-            for node in simulation.hosts.iter().filter_map(Host::get_node) {
-                tracing::error!(status = ?node.get_node_status());
-            }
+            log_statuses(simulation);
             return Err(format!("after {PROGRESS_TIMEOUT:?}, {reason}"));
         }
         workload.run_operator(simulation);
@@ -117,6 +187,11 @@ pub fn check_convergence(simulation: &Simulation) -> Result<(), String> {
         let finished = node.read_state(|state| state.last_finished_position());
         let finished_count = finished.map_or(0, |position| position.task_uid + 1);
         require(finished_count == task_count, "has unfinished tasks")?;
+        let is_layout_settled = node.read_state(|state| {
+            state.list_awaited_shards().values().all(|it| it.len() < FULL_SHARD_MEMBER_COUNT)
+                && !state.list_shards().any(|shard| state.is_shard_suspended(shard))
+        });
+        require(is_layout_settled, "shows a shard that is suspended or not yet created")?;
         let position = process.engine.get_version().and_then(|version| version.position);
         require(position == finished, "has not published the last batch")?;
         require(node.replica().leases.is_fresh(), "has no read lease")?;

@@ -32,6 +32,23 @@ impl Simulation {
         Self::from_config(random, base_config, founder_count)
     }
 
+    /// Returns a cluster whose members ask for further shards, or can form one by a split, or both.
+    pub fn with_shards(seed: u64) -> Self {
+        let random = SeededRandom::new(seed);
+        let mut base_config = generate_config(&random);
+        base_config.default_partition_count = random.choose_item(&[1, 1, 2, 3]);
+        base_config.replica.suspension_timeout =
+            Duration::from_millis(random.choose_item(&[700, 2000, 5000]));
+        let voter_count = random.choose_item(&[1, 3, 3, 3, 3, 5]);
+        let mut simulation = Self::from_config(random.clone(), base_config, voter_count);
+        let member_count = random.choose_item(&[voter_count.min(3), 3]);
+        let groups: [&[_]; _] = [&[0], &[1], &[1], &[1, 2], &[1, 2], &[1, 0], &[1, 1]];
+        for shard in random.choose_item(&groups) {
+            (0..member_count).for_each(|_| simulation.add_shard_member(*shard));
+        }
+        simulation
+    }
+
     pub fn from_config(
         random: SeededRandom,
         base_config: ClusterConfig,

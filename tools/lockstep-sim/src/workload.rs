@@ -12,13 +12,14 @@ use lockstep_tasks::{ApiKey, ApiKeyChange, TaskFilter, TaskOperation};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, IndexOperation, WriteMethod};
 
 use crate::checker::Write;
+pub use crate::engine::VALID_INDEX;
 use crate::engine::{INVALID_INDEX, PANICKING_INDEX, PAYLOAD_MARKER};
 use crate::environment::SeededRandom;
 use crate::host::{Host, Outage, STEP_DURATION};
 use crate::searches::start_random_search;
+use crate::sharded_workload::generate_stock_request;
 use crate::simulation::Simulation;
 
-pub const VALID_INDEX: &str = "parts";
 const BODY_CHUNK_BYTES: usize = 1500;
 
 pub struct Workload {
@@ -61,6 +62,9 @@ impl Workload {
                 host.spawn_operation(|node| async move { node.fail_task(uid).await });
             }
             32..34 => start_api_key_change(simulation, host),
+            34..80 if simulation.checker.lock().is_sharded() => {
+                start_request(simulation, host, generate_stock_request(simulation));
+            }
             _ => start_write(simulation, host, self.generate_operation(simulation)),
         }
     }
@@ -135,20 +139,28 @@ pub fn create_document_write(index_uid: &str) -> TaskOperation {
 }
 
 pub fn start_write(simulation: &Simulation, host: &Host, operation: TaskOperation) {
+    start_request(simulation, host, TaskRequest::new(operation));
+}
+
+/// Returns the id of the write.
+pub fn start_request(simulation: &Simulation, host: &Host, request: TaskRequest) -> usize {
     let random = &simulation.random;
     let write_id = simulation.checker.lock().writes.add_write(|write_id| {
-        let has_body =
-            matches!(operation, TaskOperation::Index(IndexOperation::WriteDocuments { .. }));
+        let has_body = matches!(
+            request.operation,
+            TaskOperation::Index(IndexOperation::WriteDocuments { .. })
+        );
         let repeat_count = 1 + random.sample_index(random.choose_item(&[3, 3, 3, 30, 200, 1200]));
         let body = format!("{PAYLOAD_MARKER}{write_id}").repeat(repeat_count);
         let request = TaskRequest {
             custom_metadata: Some(write_id.to_string()),
             idempotency_key: random.sample_bool(0.5).then(|| format!("key-{write_id}")),
-            ..TaskRequest::new(operation)
+            ..request
         };
         Write::new(request, has_body.then(|| body.into()))
     });
     start_attempt(simulation, host, write_id);
+    write_id
 }
 
 fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
@@ -161,6 +173,7 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
     let disk = host.disk.clone();
     host.spawn_operation(move |node| async move {
         checker.lock().record_arrival(write_id, Duration::ZERO);
+        let is_repeat = checker.lock().writes.get_acknowledged_uid(write_id).is_some();
         // The node builds the details once it has processed the body.
         let build_details = || {
             checker.lock().record_processed_body(write_id);
@@ -173,6 +186,9 @@ fn start_attempt(simulation: &Simulation, host: &Host, write_id: usize) {
             && !disk.has_crashed()
         {
             tracing::debug!(write_id, ?result, "write returns");
+            let is_aborted =
+                result.as_ref().is_err_and(|it| it.code == ErrorCode::ShardUnavailable);
+            assert!(!(is_repeat && is_aborted), "503: acknowledged write {write_id} is refused");
             checker.lock().record_response(write_id, result);
         }
     });

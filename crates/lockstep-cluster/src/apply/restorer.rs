@@ -122,6 +122,7 @@ impl Restorer {
         let log = self.context.consensus.get_log_status();
         if log.applied_index < log.last_index
             || self.context.consensus.read_state(|state| state.get_replay_batch(0).is_none())
+            || self.context.get_own_retention_floor() > 0
         {
             return Err(no_source);
         }

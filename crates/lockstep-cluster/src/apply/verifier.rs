@@ -27,6 +27,24 @@ fn verify_result(state: &TaskState, position: AppliedPosition) -> DigestCheck {
     }
 }
 
+/// All shards have the same digest, so the loaded checkpoint `base` must also be of this node's shard.
+fn verify_checkpoint(
+    replica: &ReplicaState,
+    state: &TaskState,
+    base: AppliedPosition,
+    node_id: NodeId,
+) -> DigestCheck {
+    match (verify_position(state, base), state.get_batch_shard(node_id, base.batch_uid)) {
+        (DigestCheck::Matches, None) => DigestCheck::Unfinished,
+        (DigestCheck::Matches, Some(shard))
+            if replica.get_checkpoint_shard(base).is_some_and(|stored| stored != shard) =>
+        {
+            DigestCheck::Differs
+        }
+        (check, _) => check,
+    }
+}
+
 /// Publishes and removes the results that the log confirms, and stops at the first that it
 /// contradicts.
 pub(super) fn verify_progress(
@@ -35,7 +53,8 @@ pub(super) fn verify_progress(
     state: &TaskState,
     node_id: NodeId,
 ) -> Result<(), Invalidation> {
-    match progress.unverified_base.map(|base| verify_position(state, base)) {
+    let verify_base = |base| verify_checkpoint(replica, state, base, node_id);
+    match progress.unverified_base.map(verify_base) {
         Some(DigestCheck::Matches) => progress.unverified_base = None,
         Some(DigestCheck::Differs) => return Err(Invalidation::DivergentCheckpoint),
         _ => {}
@@ -88,6 +107,7 @@ impl DigestVerifier {
         let mut applied = self.context.consensus.watch_applied();
         let mut progress = self.state.watch_progress();
         loop {
+            self.announce_finished_batch();
             match self.verify_results() {
                 Ok(()) => {}
                 Err(Invalidation::TaskFailedByOperator) => {
@@ -114,6 +134,15 @@ impl DigestVerifier {
                 Ok(()) = applied.changed() => {}
                 _ = progress.changed() => {}
             }
+        }
+    }
+
+    /// A sharded engine keeps earlier versions for the searches that other shards coordinate.
+    fn announce_finished_batch(&self) {
+        let read_position =
+            |state: &TaskState| state.last_finished_position().filter(|_| state.is_sharded());
+        if let Some(position) = self.context.consensus.read_state(read_position) {
+            self.context.engine.set_finished_batch(position.batch_uid);
         }
     }
 

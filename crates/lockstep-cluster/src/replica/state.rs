@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use lockstep_runtime::Priority;
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, BatchUid, Digest, EngineError, TaskUid};
+use lockstep_types::{AppliedPosition, BatchUid, Digest, EngineError, ShardId, TaskUid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -188,6 +188,12 @@ impl ReplicaState {
 
     pub fn get_position(&self) -> Option<AppliedPosition> {
         self.progress.borrow().position
+    }
+
+    /// Returns the shard of the committed checkpoint, if that is at `position`.
+    pub fn get_checkpoint_shard(&self, position: AppliedPosition) -> Option<ShardId> {
+        let checkpoint = self.context.engine.get_committed_checkpoint()?;
+        (checkpoint.position == position).then_some(checkpoint.shard)
     }
 
     pub fn get_session_nonce(&self) -> u64 {

@@ -60,12 +60,7 @@ impl TaskState {
 
 /// Whether the task may move or remove an index, which would change the shards of a later task.
 fn needs_own_batch(task: &ReplayTask) -> bool {
-    use IndexOperation::{CreateIndex, DeleteIndex, SwapIndexes, UpdateIndex};
-    task.split.is_some()
-        || matches!(
-            task.operation,
-            Some(CreateIndex { .. } | UpdateIndex { .. } | DeleteIndex { .. } | SwapIndexes { .. })
-        )
+    task.split.is_some() || task.operation.as_ref().is_some_and(IndexOperation::changes_index_list)
 }
 
 /// Selects the next batch among `candidates`, and returns the shards of each of its tasks.

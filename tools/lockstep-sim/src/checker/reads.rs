@@ -72,6 +72,8 @@ fn check_records(
 ) -> bool {
     let tasks = &checker.history.tasks;
     assert!(version.records.len() <= tasks.len(), "I3: a search shows an uncommitted task");
+    let is_decided = version.records.len() <= checker.history.decided_count;
+    assert!(is_decided, "503: a search shows a task that may still be aborted");
     let mut records = version.records.iter().zip(tasks).enumerate();
     let Some((uid, (record, task))) =
         records.find(|(_, (record, task))| **record != task.get_record())

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_cluster::Node;
-use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, Digest, NodeId, PayloadId, PayloadRef, TaskUid};
+use lockstep_tasks::{FIRST_SHARD, TaskState};
+use lockstep_types::{
+    AppliedPosition, BatchUid, Digest, NodeId, PayloadId, PayloadRef, ShardId, TaskUid,
+};
 
 use super::Checker;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
@@ -16,6 +18,7 @@ pub struct StorageHistory {
     /// The committed Raft configuration.
     pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
     floor: Option<AppliedPosition>,
+    shard_floors: BTreeMap<ShardId, BatchUid>,
     /// By file path.
     registrations: BTreeMap<String, Registration>,
     /// The path and the hash of each file or journal record that was deleted while it was not registered.
@@ -31,11 +34,14 @@ struct Registration {
     payload: PayloadRef,
     /// A lower bound of the log index of the `RegisterTask` entry.
     min_log_index: u64,
+    /// Whether the floor of every shard that reads the payload has passed it.
+    is_released: bool,
 }
 
 impl StorageHistory {
     fn is_retained(&self, registration: &Registration) -> bool {
         self.floor.is_none_or(|floor| floor.task_uid < registration.task_uid)
+            && !registration.is_released
     }
 
     fn list_retained_payloads(&self) -> impl Iterator<Item = PayloadRef> {
@@ -81,6 +87,7 @@ pub(super) fn check_durability(checker: &mut Checker, state: &TaskState, hosts: 
     (checker.storage.voter_sets, checker.storage.floor) = (voter_sets, floor);
 
     check_registrations(checker, state, hosts);
+    check_shard_floors(checker, state, hosts);
     if let Some(floor) = floor
         && (has_new_floor || has_new_voters)
     {
@@ -99,6 +106,42 @@ pub(super) fn check_durability(checker: &mut Checker, state: &TaskState, hosts: 
     }
 }
 
+/// A shard's floor needs checkpoints of its own members, and releases only what no other shard reads.
+fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) {
+    let floors = state.list_shards().filter_map(|id| Some((id, state.get_shard_floor(id)?)));
+    let floors = BTreeMap::from_iter(floors.filter(|_| state.is_sharded()));
+    let previous_floors = std::mem::replace(&mut checker.storage.shard_floors, floors.clone());
+    if floors == previous_floors {
+        return;
+    }
+    // A new shard inherits its floor, and so needs the checkpoints too.
+    for (&shard, &floor) in floors.iter().filter(|(id, it)| previous_floors.get(id) != Some(it)) {
+        let has_checkpoint = |host: &Host| {
+            let position = find_durable_checkpoint(&host.disk.lock_image());
+            host.was_damaged || position.is_some_and(|position| position.batch_uid >= floor)
+        };
+        let is_member = |host: &&Host| state.get_member_shard(&host.config.name) == Some(shard);
+        let members = Vec::from_iter(hosts.iter().filter(is_member));
+        let holder_count = members.iter().filter(|host| has_checkpoint(host)).count();
+        let is_stored = match shard {
+            FIRST_SHARD => holds_on_majority(checker, hosts, has_checkpoint),
+            _ => holder_count > members.len() / 2,
+        };
+        assert!(is_stored, "I8: no majority of shard {shard} has a checkpoint of batch {floor}");
+    }
+    for registration in checker.storage.registrations.values_mut().filter(|it| !it.is_released) {
+        let Some(batch) = state.find_first_batch_from_task(registration.task_uid) else { continue };
+        let Some(task) = state.get_replay_tasks(batch).find(|it| it.uid == registration.task_uid)
+        else {
+            continue;
+        };
+        registration.is_released = state.list_shards().all(|shard| {
+            state.get_shard_floor(shard) >= Some(batch.uid)
+                || !task.is_payload_read_by(state.find_ancestor_shard(shard, batch.uid))
+        });
+    }
+}
+
 fn check_registrations(checker: &mut Checker, state: &TaskState, hosts: &[Host]) {
     for task in state.get_replay_tasks_from(checker.storage.checked_task_count) {
         let (task_uid, min_log_index) = (task.uid, checker.storage.checked_log_index + 1);
@@ -111,7 +154,7 @@ fn check_registrations(checker: &mut Checker, state: &TaskState, hosts: &[Host])
         assert!(!was_deleted, "I7: payload {id} is registered after its deletion as an orphan");
         let is_stored = holds_on_majority(checker, hosts, |host| holds_payload(host, payload));
         assert!(is_stored, "I6: payload {id} is registered before a majority has synced it");
-        let registration = Registration { task_uid, payload, min_log_index };
+        let registration = Registration { task_uid, payload, min_log_index, is_released: false };
         let previous = checker.storage.registrations.insert(path, registration);
         assert!(previous.is_none(), "I6: payload id {id} is registered twice");
     }
@@ -169,10 +212,23 @@ pub fn has_recovered(checker: &Checker, host: &Host) -> bool {
         && node.consensus().get_quorum_status().is_verified
         && node.replica().leases.is_fresh()
         && Some(node.consensus().get_applied().index) > host.damaged_at_index
-        && checker.storage.list_retained_payloads().all(|payload| holds_payload(host, payload))
         && node.read_state(|state| {
+            let is_skipped = |payload| {
+                let mut tasks = state.list_retained_payloads(0);
+                state.is_sharded()
+                    && tasks.any(|(task, it)| {
+                        it == payload && !state.is_payload_stored_by(task, node_id)
+                    })
+            };
+            let mut payloads = checker.storage.list_retained_payloads();
+            if !payloads.all(|payload| holds_payload(host, payload) || is_skipped(payload)) {
+                return false;
+            }
+            let shard = state.get_node_shard(node_id);
+            let shard_floor = shard.and_then(|shard| checker.storage.shard_floors.get(&shard));
             let reported = state.retention().members.get(&node_id).and_then(|m| m.checkpoint);
             let required = reported.max(checker.storage.floor.map(|floor| floor.batch_uid));
+            let required = required.max(shard_floor.copied());
             let durable = find_durable_checkpoint(&host.disk.lock_image());
             durable.map(|position| position.batch_uid) >= required
         })

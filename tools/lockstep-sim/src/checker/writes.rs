@@ -142,7 +142,7 @@ impl WriteHistory {
         };
         let get_document_id = |write: &Write| write.body.as_deref().and_then(parse_document_id);
         let document_ids = get_document_id(earlier).zip(get_document_id(later));
-        first.index_uid() == second.index_uid()
+        first.list_index_uids().iter().any(|uid| second.list_index_uids().contains(uid))
             && match (first, second) {
                 _ if earlier.request.changes_version_attribute => true,
                 _ if later.request.changes_version_attribute => true,
@@ -169,8 +169,23 @@ impl WriteHistory {
         Some(self.acknowledgements.get(index)?.0)
     }
 
-    /// Attributes a new task to its write, and returns the hash of the body that was sent.
-    pub(super) fn record_registration(&mut self, task: &Task) -> Option<Digest> {
+    pub fn get_acknowledged_uid(&self, write_id: usize) -> Option<TaskUid> {
+        Some(self.writes[write_id].acknowledgement.as_ref()?.uid)
+    }
+
+    pub(super) fn record_abort(&mut self, uid: TaskUid) {
+        if let Some(write) = self.writes.iter_mut().rfind(|it| it.registered_uid == Some(uid)) {
+            let acknowledged_uid = write.acknowledgement.as_ref().map(|task| task.uid);
+            assert_ne!(acknowledged_uid, Some(uid), "P1: an acknowledged task is aborted");
+            write.registered_uid = None;
+        }
+    }
+
+    /// Attributes a new task to its write. Returns the hash of the body and the operation that were sent.
+    pub(super) fn record_registration(
+        &mut self,
+        task: &Task,
+    ) -> (Option<Digest>, Option<IndexOperation>) {
         let metadata = task.custom_metadata.as_deref().unwrap_or_default();
         let write_id: usize = metadata.parse().expect("P1: no client sent this task");
         let (write, uid) = (&mut self.writes[write_id], task.uid);
@@ -178,7 +193,11 @@ impl WriteHistory {
             panic!("P1: write {write_id} is registered twice, as tasks {first_uid} and {uid}");
         }
         assert!(uid >= write.min_uid, "P1: task {uid} precedes a task acknowledged before it");
-        write.body.as_deref().map(compute_hash)
+        let operation = match &write.request.operation {
+            TaskOperation::Index(operation) => Some(operation.clone()),
+            _ => None,
+        };
+        (write.body.as_deref().map(compute_hash), operation)
     }
 
     pub(super) fn check_responses(&self, tasks: &[ExpectedTask]) {
@@ -230,14 +249,21 @@ impl Checker {
             Err(error) if error.code == ErrorCode::WriteOutcomeUnknown => {
                 "writes of unknown outcome"
             }
+            Err(error) if error.code == ErrorCode::ShardUnavailable => {
+                write.unrefused_attempt_count -= 1;
+                "writes refused for an unavailable shard"
+            }
             Err(error) => {
-                let is_expected = matches!(
-                    error.code,
-                    ErrorCode::NoQuorum
-                        | ErrorCode::TooManyRequests
-                        | ErrorCode::NoSpaceLeftOnDevice
-                        | ErrorCode::MalformedPayload
-                );
+                let is_invalid_split = error.code == ErrorCode::BadRequest
+                    && matches!(write.request.operation, TaskOperation::SplitShard(_));
+                let is_expected = is_invalid_split
+                    || matches!(
+                        error.code,
+                        ErrorCode::NoQuorum
+                            | ErrorCode::TooManyRequests
+                            | ErrorCode::NoSpaceLeftOnDevice
+                            | ErrorCode::MalformedPayload
+                    );
                 assert!(is_expected, "P4: write {write_id} failed with {error:?}");
                 write.unrefused_attempt_count -= 1;
                 "writes refused"
