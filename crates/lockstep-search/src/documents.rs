@@ -1,6 +1,7 @@
 //! Reads stored documents by id, or by filter, sort and page. `displayedAttributes` does not apply.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use croaring::Bitmap;
 use lockstep_index::filter::WorkScale;
@@ -10,10 +11,12 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::hits::{AttributeSet, AttributeWriter, READ_BYTE_UNITS};
 use crate::json::{write_member, write_separator};
-use crate::paging::{count_below, count_candidates, find_page};
+use crate::paging::{Candidates, count_below, count_candidates, find_page};
 use crate::response_size::check_response_size;
 use crate::validation::check_sortable;
 use crate::{FetchRequest, GetDocumentRequest};
+
+pub(crate) const LISTING_START: &[u8] = br#"{"results":["#;
 
 /// Appends the document with `document_id` to `output`.
 pub fn get_document(
@@ -47,45 +50,93 @@ pub fn fetch_documents(
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
     let index = version.get_index(index_uid)?;
-    check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
-    let scale = WorkScale::new(index);
-    let filter_units = request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter));
-    work.charge_units(filter_units + scale.get_field_units() * request.sort.len() as u64)?;
-    let selection = select_documents(index, request, work)?;
-    work.check_cancellation()?;
-    let segments = index.segments().iter();
-    let mut candidates: Vec<_> = match selection {
-        Some(bitmaps) => segments.zip(bitmaps.into_iter().map(Cow::Owned)).collect(),
-        None => segments.map(|segment| (segment, Cow::Borrowed(segment.live()))).collect(),
-    };
-    let total = count_candidates(&candidates);
-    if let Some(cursor) = &request.after {
-        let first_sequence = parse_cursor(index, request, cursor)?;
-        for (segment, documents) in &mut candidates {
-            documents.to_mut().remove_range(..count_below(segment, first_sequence));
-        }
-    }
-    let remaining_count = count_candidates(&candidates);
+    let listing = Listing::new(index, request, work)?;
+    let (total, remaining_count) = (listing.total, listing.count_remaining());
     let range = request.pagination.get_hit_range(remaining_count);
-    if !request.sort.is_empty() {
-        work.charge_units(scale.get_ranking_units(range.len()))?;
-    }
     // The document after the page is where the next one starts.
-    let mut page = find_page(
-        candidates,
-        request.filter.as_ref(),
-        &request.sort,
-        range.start..remaining_count.min(range.end + 1),
-    );
+    let mut page = listing.find_page(range.start..remaining_count.min(range.end + 1), work)?;
     let next = page.drain(range.len()..).next();
-    let next = next.map(|(segment, ordinal)| format_cursor(index, segment.get_sequence(ordinal)));
+    output.extend_from_slice(LISTING_START);
+    write_documents(request, &page, work, |_| {}, output)?;
+    let next_sequence = next.map(|(segment, ordinal)| segment.get_sequence(ordinal));
+    finish_listing(index, request, total, next_sequence, output);
+    Ok(())
+}
 
+pub(crate) fn validate_listing(index: &IndexView, request: &FetchRequest) -> Result<(), ApiError> {
+    check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
+    let code = ErrorCode::InvalidDocumentFilter;
+    request.filter.iter().try_for_each(|filter| filter.validate(index.settings(), code))
+}
+
+/// The documents that a request selects.
+pub(crate) struct Listing<'a, 'r> {
+    request: &'r FetchRequest,
+    scale: WorkScale,
+    pub total: usize,
+    /// Those from the request's cursor on.
+    candidates: Vec<Candidates<'a>>,
+}
+
+impl<'a, 'r> Listing<'a, 'r> {
+    pub fn new(
+        index: &'a IndexView,
+        request: &'r FetchRequest,
+        work: &WorkContext,
+    ) -> Result<Self, ApiError> {
+        validate_listing(index, request)?;
+        let scale = WorkScale::new(index);
+        let filter_units =
+            request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter));
+        work.charge_units(filter_units + scale.get_field_units() * request.sort.len() as u64)?;
+        let selection = select_documents(index, request, work)?;
+        work.check_cancellation()?;
+        let segments = index.segments().iter();
+        let mut candidates: Vec<_> = match selection {
+            Some(bitmaps) => segments.zip(bitmaps.into_iter().map(Cow::Owned)).collect(),
+            None => segments.map(|segment| (segment, Cow::Borrowed(segment.live()))).collect(),
+        };
+        let total = count_candidates(&candidates);
+        if let Some(cursor) = &request.after {
+            let first_sequence = parse_cursor(index, request, cursor)?;
+            for (segment, documents) in &mut candidates {
+                documents.to_mut().remove_range(..count_below(segment, first_sequence));
+            }
+        }
+        Ok(Self { request, scale, total, candidates })
+    }
+
+    pub fn count_remaining(&self) -> usize {
+        count_candidates(&self.candidates)
+    }
+
+    /// Returns the documents at the positions `range`, which ends within [`Self::count_remaining`].
+    pub fn find_page(
+        self,
+        range: Range<usize>,
+        work: &WorkContext,
+    ) -> Result<Vec<(&'a SegmentView, u32)>, ApiError> {
+        let FetchRequest { filter, sort, .. } = self.request;
+        if !sort.is_empty() {
+            work.charge_units(self.scale.get_ranking_units(range.len()))?;
+        }
+        Ok(find_page(self.candidates, filter.as_ref(), sort, range))
+    }
+}
+
+/// Appends `page` to an array, and calls `finish_document` after each document.
+pub(crate) fn write_documents(
+    request: &FetchRequest,
+    page: &[(&SegmentView, u32)],
+    work: &WorkContext,
+    mut finish_document: impl FnMut(&[u8]),
+    output: &mut Vec<u8>,
+) -> Result<(), ApiError> {
     let attribute_sets = [
         AttributeSet::ALL.exclude(&request.excluded),
         AttributeSet::new(request.fields.as_deref()),
     ];
     let (mut writer, mut buffer) = (AttributeWriter::new(attribute_sets), Vec::new());
-    output.extend_from_slice(br#"{"results":["#);
     for documents in page.chunks(SegmentView::PREFETCH_BATCH_LENGTH) {
         SegmentView::prefetch_documents(documents.iter().copied());
         for &(segment, ordinal) in documents {
@@ -94,15 +145,26 @@ pub fn fetch_documents(
             write_separator(output);
             writer.write_document(document, output);
             check_response_size(output)?;
+            finish_document(output);
         }
     }
+    Ok(())
+}
+
+/// Closes the array that follows [`LISTING_START`], and the response.
+pub(crate) fn finish_listing(
+    index: &IndexView,
+    request: &FetchRequest,
+    total: usize,
+    next_sequence: Option<u64>,
+    output: &mut Vec<u8>,
+) {
     output.push(b']');
     write_member(output, "offset", &request.pagination.offset.unwrap_or(0));
     write_member(output, "limit", &request.pagination.get_page_size());
     write_member(output, "total", &total);
-    write_member(output, "next", &next);
+    write_member(output, "next", &next_sequence.map(|sequence| format_cursor(index, sequence)));
     output.push(b'}');
-    Ok(())
 }
 
 /// A cursor is the creation time of the index and a sequence, which are equal on every replica.
@@ -133,9 +195,6 @@ fn select_documents(
     request: &FetchRequest,
     work: &WorkContext,
 ) -> Result<Option<Vec<Bitmap>>, ApiError> {
-    if let Some(filter) = &request.filter {
-        filter.validate(index.settings(), ErrorCode::InvalidDocumentFilter)?;
-    }
     let Some(ids) = &request.ids else {
         return Ok(request.filter.as_ref().map(|filter| {
             index.segments().iter().map(|it| filter.bind_cancelable(it, work).evaluate()).collect()
@@ -143,7 +202,7 @@ fn select_documents(
     };
     let mut selection = vec![Bitmap::new(); index.segments().len()];
     let ids = match &request.ids_text {
-        Some(text) => split_ids(index, text)?,
+        Some(text) => split_ids(text, |id| index.find_document(id).is_some())?,
         None => ids.iter().map(String::as_str).collect(),
     };
     for address in ids.iter().filter_map(|id| index.find_document(id)) {
@@ -159,7 +218,10 @@ fn select_documents(
 
 /// Splits the `ids` of a query string, in which SDKs do not escape the commas and spaces of an id.
 /// Whitespace after a comma is dropped unless a document's id has it.
-fn split_ids<'a>(index: &IndexView, text: &'a str) -> Result<Vec<&'a str>, ApiError> {
+pub(crate) fn split_ids<'a>(
+    text: &'a str,
+    mut exists: impl FnMut(&'a str) -> bool,
+) -> Result<Vec<&'a str>, ApiError> {
     /// Bounds the lookups for each element of the list.
     const MAX_COMMAS_PER_ID: usize = 16;
     let (mut ids, mut rest) = (Vec::new(), text);
@@ -167,14 +229,14 @@ fn split_ids<'a>(index: &IndexView, text: &'a str) -> Result<Vec<&'a str>, ApiEr
         let ends = rest.match_indices(',').map(|(end, _)| end).chain([rest.len()]);
         let joined_ids = ends.skip(1).take(MAX_COMMAS_PER_ID).map(|end| &rest[..end]);
         let mut joined_ids = joined_ids.take_while(|id| id.len() <= MAX_DOCUMENT_ID_BYTES);
-        if let Some(id) = joined_ids.find(|id| index.find_document(id).is_some()) {
+        if let Some(id) = joined_ids.find(|id| exists(id)) {
             let message = format!(
                 "The parameter `ids` is ambiguous, because `{id}` is also one document's id. Send \
                  `ids` as an array to `POST /indexes/{{uid}}/documents/fetch`."
             );
             return Err(ApiError::new(ErrorCode::InvalidDocumentIds, message));
         }
-        let is_exact = ids.is_empty() || index.find_document(element).is_some();
+        let is_exact = ids.is_empty() || exists(element);
         ids.push(if is_exact { element } else { element.trim_start() });
         rest = rest.get(element.len() + 1..).unwrap_or_default();
     }

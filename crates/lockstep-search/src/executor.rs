@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use lockstep_index::columns::{ColumnValue, MatchSet};
 use lockstep_types::{ApiError, WorkContext};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize};
 
 use crate::facets::{FacetRequest, Facets};
 use crate::index_matches::{FacetMember, IndexMatches};
@@ -16,7 +16,7 @@ use crate::query_set::BoundQuery;
 use crate::ranking::{RankedHit, Ranking, RuleScore};
 
 /// What the operator's log of slow and empty searches needs to know about one query.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SearchSummary {
     pub total_hits: usize,
     pub duration: std::time::Duration,
@@ -42,8 +42,6 @@ pub(crate) struct PageHit<'a, 'h> {
     pub result: &'h QueryHits<'a>,
     pub hit: &'h RankedHit<'a>,
 }
-
-pub(crate) type HitValues<'a> = SmallVec<[ColumnValue<'a>; 2]>;
 
 pub(crate) trait Executor<'a> {
     fn get_work(&self) -> &'a WorkContext;
@@ -93,7 +91,12 @@ pub(crate) trait Executor<'a> {
     ) -> Result<Vec<RankedHit<'a>>, ApiError>;
 
     /// Returns the ascending values of `hit` at `path`, which is the distinct attribute of `query`.
-    fn list_values(&self, query: BoundQuery<'a>, path: &str, hit: &RankedHit<'a>) -> HitValues<'a>;
+    fn list_values(
+        &self,
+        query: BoundQuery<'a>,
+        path: &str,
+        hit: &RankedHit<'a>,
+    ) -> Vec<ColumnValue<'a>>;
 
     /// Returns the `_rankingScore` of a hit of a federation, and its [`Ranking::get_rule_scores`].
     fn get_scores(&self, hit: PageHit<'a, '_>) -> (f64, Vec<RuleScore<'a>>);

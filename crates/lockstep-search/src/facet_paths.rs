@@ -75,7 +75,7 @@ pub(crate) fn resolve_facet_paths<'a>(
 }
 
 /// Whether `pattern` is a wildcard that could select a filterable attribute.
-fn is_wildcard(settings: &Settings, pattern: &str) -> bool {
+pub(crate) fn is_wildcard(settings: &Settings, pattern: &str) -> bool {
     let overlaps_rule = |rule: &FilterableRule| {
         let overlaps =
             |other: &String| other.contains('*') || matches_attribute_pattern(other, pattern);

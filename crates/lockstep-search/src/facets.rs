@@ -36,7 +36,7 @@ pub(crate) struct Facet<'a> {
 pub(crate) struct FacetRequest<'a> {
     pub path: &'a str,
     pub order: FacetOrder,
-    limit: usize,
+    pub limit: usize,
     /// In a facet search, the text that the accepted values start with.
     pub facet_query: Option<&'a str>,
 }
@@ -65,7 +65,7 @@ impl<'a> FacetRequest<'a> {
     }
 
     /// The number of first values in ascending order that decide the facet, unless all do.
-    pub fn get_value_limit(self) -> Option<usize> {
+    fn get_value_limit(self) -> Option<usize> {
         (self.order == FacetOrder::Alpha && self.facet_query.is_none()).then_some(self.limit)
     }
 }
@@ -100,8 +100,15 @@ pub(crate) struct FacetCounter<'a, 'm> {
     sources: Vec<FacetSource<'a, 'm>>,
     distinct: Option<&'m str>,
     work: &'m WorkContext,
+    groups: OnceCell<ListedGroups<'a, 'm>>,
+}
+
+struct ListedGroups<'a, 'm> {
     /// For each segment of each source.
-    groups: OnceCell<Vec<SegmentGroups>>,
+    segments: Vec<SegmentGroups>,
+    /// It has the ids of the groups that have a value.
+    interner: ValueInterner<'a, 'm>,
+    lowest_lone_group: u32,
 }
 
 impl<'a, 'm> FacetCounter<'a, 'm> {
@@ -125,7 +132,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         })
     }
 
-    fn count_values(&self, request: FacetRequest<'_>) -> Result<ValueCounts<'a, 'm>, ApiError> {
+    pub fn count_values(&self, request: FacetRequest<'_>) -> Result<ValueCounts<'a, 'm>, ApiError> {
         self.work.check_cancellation()?;
         if self.distinct.is_some() || self.sources.len() > 1 {
             return self.count_groups(request).map(ValueCounts::Groups);
@@ -143,7 +150,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
 
     /// A document's group is its smallest value at `distinct`. One without a value is a group by
     /// itself, and these have ids from the top down.
-    fn list_groups(&self) -> Result<Vec<SegmentGroups>, WorkError> {
+    fn list_groups(&self) -> Result<ListedGroups<'a, 'm>, WorkError> {
         let mut interner = ValueInterner::new(self.work, false);
         let (mut first_lone_groups, mut lowest_lone_group) = (HashMap::new(), u32::MAX);
         let list_segment = |(segment, matches, _): (&'a SegmentView, &MatchSet, _)| {
@@ -164,11 +171,24 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             }
             Ok((ordinals, groups))
         };
-        self.iterate_segments().map(list_segment).collect()
+        let segments =
+            self.iterate_segments().map(list_segment).collect::<Result<_, WorkError>>()?;
+        Ok(ListedGroups { segments, interner, lowest_lone_group })
+    }
+
+    /// Returns the hash of the value of each group of [`Self::count_groups`] by its id, and the lowest
+    /// id of a document without a value.
+    pub fn into_group_hashes(self) -> (Vec<u128>, u32) {
+        let groups = self.groups.into_inner();
+        groups
+            .map_or((Vec::new(), u32::MAX), |it| (it.interner.into_hashes(), it.lowest_lone_group))
     }
 
     /// Returns every value in ascending order, with the groups that have it.
-    fn count_groups(&self, request: FacetRequest<'_>) -> Result<Vec<ValueGroups<'a>>, ApiError> {
+    pub fn count_groups(
+        &self,
+        request: FacetRequest<'_>,
+    ) -> Result<Vec<ValueGroups<'a>>, ApiError> {
         if self.groups.get().is_none() {
             let groups = self.list_groups()?;
             self.groups.get_or_init(|| groups);
@@ -176,7 +196,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         let mut interner = ValueInterner::new(self.work, true);
         let mut members = GroupSets::default();
         for ((segment, _, filter), (ordinals, groups)) in
-            self.iterate_segments().zip(self.groups.get().into_iter().flatten())
+            self.iterate_segments().zip(self.groups.get().into_iter().flat_map(|it| &it.segments))
         {
             let field = Filter::open_field(filter, segment, request.path);
             interner.visit_ids(&field, (ordinals, usize::MAX), |position, id| {
@@ -191,27 +211,41 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
 type ValueGroups<'a> = (ColumnValue<'a>, Bitmap);
 
 /// What one [`FacetCounter`] has found for one facet.
-enum ValueCounts<'a, 'm> {
+pub(crate) enum ValueCounts<'a, 'm> {
     /// With the field and the matches of each segment.
     Documents(FacetCounts<'a>, Vec<(FieldView<'a>, &'m MatchSet<'a>)>),
     Groups(Vec<ValueGroups<'a>>),
+    /// The ascending values and the numeric bounds of another shard, which alone knows their overlaps.
+    Listed(Vec<ValueCount<'a>>, Option<(Number, Number)>),
 }
 
 impl<'a> ValueCounts<'a, '_> {
-    /// Iterates in ascending order.
-    fn iterate_values(&self) -> impl Iterator<Item = ValueCount<'a>> {
+    /// Iterates in ascending order. It may omit the strings that `accept` refuses.
+    pub fn iterate_values(
+        &self,
+        accept: Option<&dyn Fn(ColumnValue) -> bool>,
+    ) -> impl Iterator<Item = ValueCount<'a>> {
         match self {
-            Self::Documents(counts, _) => Either::Left(counts.iterate_values(None)),
-            Self::Groups(values) => Either::Right(
+            Self::Documents(counts, _) => Either::Left(counts.iterate_values(accept)),
+            Self::Groups(values) => Either::Right(Either::Left(
                 values
                     .iter()
                     .map(|(value, it)| ValueCount { value: *value, count: it.cardinality() }),
-            ),
+            )),
+            Self::Listed(values, _) => Either::Right(Either::Right(values.iter().copied())),
+        }
+    }
+
+    /// Whether a document or group may count for two values.
+    pub fn may_overlap(&self) -> bool {
+        match self {
+            Self::Documents(_, fields) => fields.iter().any(|(field, _)| field.is_multi_valued()),
+            Self::Groups(_) | Self::Listed(..) => true,
         }
     }
 
     /// Returns how many documents or groups count for both `values`.
-    fn count_overlap(&self, values: [ColumnValue<'_>; 2]) -> u64 {
+    pub fn count_overlap(&self, values: [ColumnValue<'_>; 2]) -> u64 {
         match self {
             Self::Documents(_, fields) => (fields.iter())
                 .filter(|(field, _)| field.is_multi_valued() || values[0] == values[1])
@@ -226,10 +260,11 @@ impl<'a> ValueCounts<'a, '_> {
                 left.zip(right)
                     .map_or(0, |(left, right)| groups[left].1.and_cardinality(&groups[right].1))
             }
+            Self::Listed(..) => 0,
         }
     }
 
-    fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
+    pub fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
         match self {
             Self::Documents(counts, _) => counts.get_numeric_bounds(),
             Self::Groups(values) => {
@@ -239,38 +274,50 @@ impl<'a> ValueCounts<'a, '_> {
                 });
                 numbers.minmax().into_option()
             }
+            Self::Listed(_, bounds) => *bounds,
         }
     }
 }
 
 impl<'a> Facet<'a> {
-    /// Adds the counts of `counters`, which have no document or group in common. Returns the first
-    /// values that are accepted, and the numeric bounds of all values.
-    pub fn compute(
+    /// Adds the counts of `counters`, which have no document or group in common.
+    fn compute(
         counters: &[FacetCounter<'a, '_>],
         request: FacetRequest<'_>,
     ) -> Result<Self, ApiError> {
-        let accept = request.create_filter(counters[0].sources[0].index);
-        let accept = accept.as_ref().map(|it| it as &dyn Fn(ColumnValue) -> bool);
         let parts: SmallVec<[_; 1]> =
             counters.iter().map(|counter| counter.count_values(request)).try_collect()?;
-        let count_overlap =
-            |values: [ColumnValue; 2]| parts.iter().map(|part| part.count_overlap(values)).sum();
-        let selection = ValueSelection {
-            order: request.order,
-            limit: request.limit,
-            accept,
-            count_overlap: &count_overlap,
-            work: counters[0].work,
+        Self::select_values(
+            &parts,
+            (request, counters[0].sources[0].index),
+            &|_| 0,
+            counters[0].work,
+        )
+    }
+
+    /// Adds `parts`. Returns the first values that are accepted, and the numeric bounds of all values.
+    /// `count_listed_overlap` gives the sum of the overlaps of the [`ValueCounts::Listed`] parts.
+    pub fn select_values(
+        parts: &[ValueCounts<'a, '_>],
+        (request, index): (FacetRequest<'_>, &IndexView),
+        count_listed_overlap: &dyn Fn([ColumnValue; 2]) -> u64,
+        work: &WorkContext,
+    ) -> Result<Self, ApiError> {
+        let accept = request.create_filter(index);
+        let accept = accept.as_ref().map(|it| it as &dyn Fn(ColumnValue) -> bool);
+        let count_overlap = |values: [ColumnValue; 2]| {
+            count_listed_overlap(values)
+                + parts.iter().map(|it| it.count_overlap(values)).sum::<u64>()
         };
-        let values = match &parts[..] {
+        let FacetRequest { order, limit, .. } = request;
+        let selection =
+            ValueSelection { order, limit, accept, count_overlap: &count_overlap, work };
+        let values = match parts {
             [ValueCounts::Documents(counts, _)] => {
                 selection.select_values(counts.iterate_values(accept))
             }
             parts => selection.select_values(
-                parts
-                    .iter()
-                    .map(ValueCounts::iterate_values)
+                (parts.iter().map(|part| part.iterate_values(accept)))
                     .kmerge_by(|left, right| left.value < right.value),
             ),
         }?;

@@ -19,10 +19,12 @@ mod json;
 mod local_executor;
 mod multi_search;
 mod paging;
+mod partial;
 mod plan;
 mod query;
 mod query_set;
 mod ranking;
+mod read_request;
 mod request;
 mod response_size;
 mod sample;
@@ -35,6 +37,10 @@ pub use documents::{fetch_documents, get_document};
 pub use executor::SearchSummary;
 pub use facet_search::execute_facet_search;
 pub use multi_search::execute_multi_search;
+pub use partial::{
+    MergeStep, PartialSearch, ShardCall, execute_partial_search, merge_partial_searches,
+};
+pub use read_request::ReadRequest;
 pub use request::{
     DocumentId, ExcludedAttributes, FacetSearchRequest, FetchRequest, FilterJson, Freshness,
     GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions,

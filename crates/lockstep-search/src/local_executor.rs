@@ -2,20 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use croaring::Bitmap;
 use lockstep_index::SegmentView;
 use lockstep_index::columns::{ColumnValue, FieldView};
 use lockstep_index::filter::WorkScale;
 use lockstep_types::{ApiError, WorkContext};
 use smallvec::SmallVec;
 
-use crate::distinct::{count_distinct, rank_distinct, rank_remaining};
-use crate::executor::{Executor, HitValues, PageHit, QueryHits};
+use crate::distinct::{list_groups, rank_distinct, rank_remaining};
+use crate::executor::{Executor, PageHit, QueryHits};
 use crate::facet_paths::resolve_facet_paths;
 use crate::facets::{FacetCounter, FacetRequest, Facets};
 use crate::hits::HitWriter;
 use crate::index_matches::{FacetMember, IndexMatches};
-use crate::paging::find_sequence;
 use crate::plan::{QueryPlan, QueryResult, QueryScope, RequestContext, plan_query};
 use crate::query_set::BoundQuery;
 use crate::ranking::{RankedHit, RuleScore};
@@ -26,13 +24,13 @@ pub(crate) fn execute_query<'a, 'p>(
     context: &mut RequestContext<'a>,
     BoundQuery { index_uid, index, request, .. }: BoundQuery<'a>,
     scope: &QueryScope<'a, 'p>,
-    rank: impl FnOnce(&QueryPlan<'a, 'p>) -> Result<QueryResult<'a>, ApiError>,
+    rank: impl FnOnce(&mut QueryPlan<'a, 'p>) -> Result<QueryResult<'a>, ApiError>,
 ) -> Result<QueryHits<'a>, ApiError> {
     let execute = || {
         validate_request(index.settings(), request, scope.distinct)?;
         context.work.charge_units(context.deferred_units)?;
-        let plan = plan_query(context, index, request, scope)?;
-        let QueryResult { mut ranking, total_hits, is_degraded, matches } = rank(&plan)?;
+        let mut plan = plan_query(context, index, request, scope)?;
+        let QueryResult { mut ranking, total_hits, is_degraded, matches } = rank(&mut plan)?;
         // A canceled filter has given a wrong result.
         plan.work.check_cancellation()?;
         let ranked_count = total_hits.min(scope.hit_range.end);
@@ -75,14 +73,15 @@ impl<'a> Executor<'a> for RequestContext<'a> {
         count: usize,
     ) -> Result<Vec<RankedHit<'a>>, ApiError> {
         let plan = plan_query(self, index, request, &QueryScope::default())?;
-        let mut documents = vec![Bitmap::new(); index.segments().len()];
-        for (segment, ordinal) in sequences.iter().filter_map(|&it| find_sequence(index, it)) {
-            documents[segment].add(ordinal);
-        }
-        Ok(rank_remaining(&plan, path_and_values, &documents, count)?.hits)
+        Ok(rank_remaining(&plan, path_and_values, sequences, count)?.hits)
     }
 
-    fn list_values(&self, query: BoundQuery<'a>, path: &str, hit: &RankedHit<'a>) -> HitValues<'a> {
+    fn list_values(
+        &self,
+        query: BoundQuery<'a>,
+        path: &str,
+        hit: &RankedHit<'a>,
+    ) -> Vec<ColumnValue<'a>> {
         let field = FieldView::new(&query.index.segments()[hit.segment], path);
         field.iterate_values(hit.ordinal).collect()
     }
@@ -129,7 +128,12 @@ impl<'a> Executor<'a> for RequestContext<'a> {
         let IndexMatches { queries, distinct, matches, .. } = matches;
         let max_count = queries[0].get_max_total_hits();
         let count = match distinct {
-            Some(path) => count_distinct(queries[0].index, path, matches, max_count, self.work)?,
+            Some(path) => {
+                let matches = (queries[0].index, *path, &matches[..]);
+                let (lone_count, groups) =
+                    list_groups(matches, (&Default::default(), &[]), max_count, self.work)?;
+                lone_count + groups.len()
+            }
             None => matches.iter().map(|it| it.count_documents() as usize).sum(),
         };
         Ok(count.min(max_count))

@@ -19,7 +19,7 @@ use lockstep_types::{ApiError, WorkContext};
 use crate::SearchRequest;
 use crate::facets::{FacetRequest, list_prepared_facets};
 use crate::paging::PageBuilder;
-use crate::ranking::Ranking;
+use crate::ranking::{Decider, Ranking};
 use crate::text::SharedText;
 
 /// With more matches in a segment, ranking tests the filter instead of getting a bitmap of them.
@@ -36,11 +36,14 @@ pub(crate) struct RequestContext<'a> {
     pub deferred_units: u64,
     /// Present if several queries count facets.
     pub rows: Option<Rc<RequestRows<'a>>>,
+    /// For the text of the next query.
+    pub decider: Decider,
 }
 
 impl<'a> RequestContext<'a> {
     pub fn new(work: &'a WorkContext) -> Self {
-        Self { work, texts: Vec::new(), text_count: 0, deferred_units: 0, rows: None }
+        let (texts, rows, decider) = Default::default();
+        Self { work, texts, text_count: 0, deferred_units: 0, rows, decider }
     }
 
     fn get_text(
@@ -56,7 +59,8 @@ impl<'a> RequestContext<'a> {
         self.work
             .charge_units(WorkScale::new(index).get_text_units(request.query.contains('"')))?;
         self.text_count += 1;
-        let text = Rc::new(SharedText::new(index, request, self.text_count, self.work)?);
+        let text =
+            Rc::new(SharedText::new(index, request, self.text_count, &self.decider, self.work)?);
         self.texts.truncate(MAX_TEXT_COUNT - 1);
         self.texts.insert(0, text.clone());
         Ok(text)

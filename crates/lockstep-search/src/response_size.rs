@@ -56,9 +56,13 @@ pub(crate) fn reserve_response_bytes(size_bytes: usize) -> bool {
 }
 
 pub(crate) fn check_response_size(output: &[u8]) -> Result<(), ApiError> {
-    if reserve_response_bytes(output.len()) {
+    check_response_bytes(output.len())
+}
+
+pub(crate) fn check_response_bytes(size_bytes: usize) -> Result<(), ApiError> {
+    if reserve_response_bytes(size_bytes) {
         Ok(())
-    } else if output.len() > MAX_RESPONSE_BYTES {
+    } else if size_bytes > MAX_RESPONSE_BYTES {
         let message = format!(
             "The response exceeds {MAX_RESPONSE_BYTES} bytes. Request fewer documents or attributes."
         );

@@ -9,7 +9,7 @@ use lockstep_index::filter::SplitFilter;
 use lockstep_types::{ApiError, WorkContext};
 
 use crate::SearchRequest;
-use crate::ranking::{PageRequest, Ranking, TextRequest, TextSearch};
+use crate::ranking::{Decider, PageRequest, Ranking, TextRequest, TextSearch};
 
 pub(crate) struct SharedText<'a> {
     pub index: &'a IndexView,
@@ -26,6 +26,7 @@ impl<'a> SharedText<'a> {
         index: &'a IndexView,
         request: &'a SearchRequest,
         id: usize,
+        decider: &Decider,
         work: &WorkContext,
     ) -> Result<Self, ApiError> {
         let text = TextRequest {
@@ -38,7 +39,7 @@ impl<'a> SharedText<'a> {
         Ok(Self {
             index,
             request,
-            search: TextSearch::new(index, &text, work)?,
+            search: TextSearch::new(index, &text, decider, work)?,
             id,
             matches: OnceCell::new(),
         })
@@ -46,11 +47,7 @@ impl<'a> SharedText<'a> {
 
     /// The queries of one request have the same restrictions in one index.
     pub fn is_text_of(&self, index: &IndexView, request: &SearchRequest) -> bool {
-        std::ptr::eq(self.index, index)
-            && self.request.query == request.query
-            && self.request.matching_strategy == request.matching_strategy
-            && self.request.attributes_to_search_on == request.attributes_to_search_on
-            && self.request.locales == request.locales
+        std::ptr::eq(self.index, index) && self.request.has_same_text(request)
     }
 
     pub fn has_terms(&self) -> bool {

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use lockstep_index::columns::SortKey;
 use lockstep_index::{Settings, is_path_within, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
+pub(crate) use plan::decisions::{Assumption, Decider, DecisionKey};
 use score::rules::Cost;
 pub use score::rules::PageRequest;
 pub use score::scores::RuleScore;

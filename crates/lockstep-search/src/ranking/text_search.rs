@@ -16,6 +16,7 @@ use super::collect::collector::Collector;
 use super::collect::scoring::Scorer;
 use super::collect::top_k::{SegmentMatches, collect_hits};
 use super::plan::broad_matches::SegmentText;
+use super::plan::decisions::Decider;
 use super::plan::match_list::MatchList;
 use super::plan::match_set::MatchSet;
 use super::plan::nested_scalars::{
@@ -58,14 +59,16 @@ pub struct TextSearch<'a> {
 }
 
 impl<'a> TextSearch<'a> {
-    pub fn new(
+    pub(crate) fn new(
         index: &'a IndexView,
         request: &TextRequest<'a>,
+        decider: &Decider,
         work: &WorkContext,
     ) -> Result<Self, ApiError> {
         let (settings, Restrictions { filter: tenant_filter, excluded }) =
             (index.settings(), request.restrictions);
         check_searchable(settings, request.attributes_to_search_on.unwrap_or_default())?;
+        let document_count = index.get_global_totals().document_count;
         let work_budget = settings
             .search_cutoff_ms
             .unwrap_or(DEFAULT_SEARCH_CUTOFF_MS)
@@ -82,7 +85,7 @@ impl<'a> TextSearch<'a> {
             synonyms: index.synonyms(),
             languages: &Vec::from_iter(locales.copied().filter_map(Language::from_locale)),
             has_strategy: request.matching_strategy != MatchingStrategy::Any,
-            word_budget: (work_budget / index.document_count().max(1))
+            word_budget: (work_budget / document_count.max(1))
                 .clamp(MIN_WORD_BUDGET, MAX_WORD_BUDGET) as usize,
         };
         // A space in `nonSeparatorTokens` would make a word of a blank query.
@@ -101,6 +104,7 @@ impl<'a> TextSearch<'a> {
             index,
             request.attributes_to_search_on,
             find_role,
+            decider,
             work,
         ));
         let ignores_title_lengths = has_text && may_exclude_title(index, excluded);
@@ -127,12 +131,14 @@ impl<'a> TextSearch<'a> {
                 request.matching_strategy,
                 sets,
                 tenant_filters.as_deref(),
+                (decider, document_count),
                 (work, scratch),
             )
         })?;
         if nested_scalars.finish()? {
             Rc::make_mut(&mut matches.query).is_degraded = true;
         }
+        decider.finish_plan();
         Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })
     }
 

@@ -3,11 +3,12 @@
 use lockstep_parameters::{Fields, Parameters, parse_body};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
+use serde::{Deserialize, Serialize};
 
 use super::{Freshness, Restrictions, SearchRequest};
 
 /// Accepts every search parameter, because InstantSearch sends those of the current search.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FacetSearchRequest {
     pub freshness: Freshness,
     pub(crate) facet_name: String,

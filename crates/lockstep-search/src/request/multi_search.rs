@@ -3,6 +3,7 @@
 use lockstep_parameters::{Fields, Members, Parameters, Rejection, parse_body};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
+use serde::{Deserialize, Serialize};
 
 use super::values::{check_length, check_names};
 use super::{Freshness, Pagination, Restrictions, SearchRequest};
@@ -11,7 +12,7 @@ use super::{Freshness, Pagination, Restrictions, SearchRequest};
 pub const MAX_QUERY_COUNT: usize = 1000;
 
 /// Several searches that see one version, with separate or federated (merged) results.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MultiSearchRequest {
     /// The largest values given at the top level or in any query.
     pub freshness: Freshness,
@@ -21,7 +22,7 @@ pub struct MultiSearchRequest {
     pub(crate) federation: Option<Federation>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IndexQuery {
     pub index_uid: String,
     pub request: SearchRequest,
@@ -29,7 +30,7 @@ pub struct IndexQuery {
     pub(crate) weight: Option<f64>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Federation {
     pub pagination: Pagination,
     pub distinct: Option<String>,

@@ -91,6 +91,14 @@ impl SearchRequest {
         &self.query
     }
 
+    /// Whether both have the same matches before their filters, given one index and one tenant.
+    pub(crate) fn has_same_text(&self, other: &Self) -> bool {
+        self.query == other.query
+            && self.matching_strategy == other.matching_strategy
+            && self.attributes_to_search_on == other.attributes_to_search_on
+            && self.locales == other.locales
+    }
+
     /// Applies the tenant's filter, and refuses parameters that name an excluded attribute.
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
         let excluded = &restrictions.excluded;

@@ -5,18 +5,10 @@ use lockstep_types::{ApiError, WriteMethod};
 use serde_json::Value;
 
 use crate::harness::TestEngine;
+use crate::sharded::{exceeds_budget, read_one_node, read_shards};
 
 /// The index that single-index requests address.
 pub const INDEX_UID: &str = "parts";
-
-fn parse_response<T>(
-    execute: impl FnOnce(&mut Vec<u8>) -> Result<T, ApiError>,
-) -> Result<Value, ApiError> {
-    let mut output = Vec::new();
-    execute(&mut output)?;
-    Ok(serde_json::from_slice(&output)
-        .unwrap_or_else(|error| panic!("{error}: {}", output.escape_ascii())))
-}
 
 pub fn get_ids(hits: &Value) -> Vec<u64> {
     hits.as_array().unwrap().iter().map(|hit| hit["id"].as_u64().unwrap()).collect()
@@ -39,8 +31,9 @@ impl TestEngine {
     }
 
     pub fn run_parsed_search(&self, request: &SearchRequest) -> Result<Value, ApiError> {
-        parse_response(|output| {
-            execute_search(&self.get_version(), INDEX_UID, request, &Default::default(), output)
+        self.run_read(&ReadRequest::Search {
+            index_uid: INDEX_UID.into(),
+            request: request.clone(),
         })
     }
 
@@ -50,28 +43,28 @@ impl TestEngine {
 
     pub fn run_multi_search(&self, body: Value) -> Result<Value, ApiError> {
         let request = MultiSearchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| {
-            execute_multi_search(&self.get_version(), &request, &Default::default(), output)
-        })
+        self.run_read(&ReadRequest::MultiSearch(request))
     }
 
     pub fn run_facet_search(&self, body: Value) -> Result<Value, ApiError> {
         let request = FacetSearchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| {
-            execute_facet_search(
-                &self.get_version(),
-                INDEX_UID,
-                &request,
-                &Default::default(),
-                output,
-            )
-        })
+        self.run_read(&ReadRequest::FacetSearch { index_uid: INDEX_UID.into(), request })
     }
 
     pub fn run_fetch(&self, body: Value) -> Result<Value, ApiError> {
         let request = FetchRequest::from_json(body.to_string().as_bytes())?;
-        parse_response(|output| {
-            fetch_documents(&self.get_version(), INDEX_UID, &request, &Default::default(), output)
-        })
+        self.run_read(&ReadRequest::Fetch { index_uid: INDEX_UID.into(), request })
+    }
+
+    /// Panics unless every cluster gives the same bytes.
+    fn run_read(&self, request: &ReadRequest) -> Result<Value, ApiError> {
+        let expected = read_one_node(&self.get_version(), request);
+        for cluster in self.clusters.iter().filter(|_| !exceeds_budget(&expected)) {
+            let versions = cluster.lock().unwrap().list_versions();
+            let (outcome, _) = read_shards(&versions, request);
+            assert_eq!(outcome, expected, "on {} shards: {request:?}", versions.len());
+        }
+        let (response, _) = expected?;
+        Ok(serde_json::from_str(&response).unwrap_or_else(|error| panic!("{error}: {response}")))
     }
 }

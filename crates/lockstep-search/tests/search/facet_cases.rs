@@ -84,7 +84,7 @@ fn a_few_distinct_arrays_give_an_exact_total_without_ranking_all_matches() {
         .zip(0..)
         .map(|((group, price), id)| json!({"id": id, "group": group, "price": price}));
     let settings = json!({"sortableAttributes": ["price"], "distinctAttribute": "group", "pagination": {"maxTotalHits": 30_000}});
-    let engine = TestEngine::with_index(settings, documents.collect());
+    let mut engine = TestEngine::with_index(settings, documents.collect());
     for (sort, expected) in [("price:asc", 10_002), ("price:desc", 10_001)] {
         for page in [0, 1, 10_000, 10_001, 10_002, 10_003] {
             let response =
@@ -92,7 +92,9 @@ fn a_few_distinct_arrays_give_an_exact_total_without_ranking_all_matches() {
             assert_eq!(response["totalHits"], expected, "page {page} by {sort}");
         }
     }
-    // Ranking all matches for each query would exceed the work budget.
+    // Ranking all matches for each query would exceed the work budget. Partitions would send ten
+    // million groups, which is past their limit.
+    engine.clusters.clear();
     let queries = vec![json!({"indexUid": "parts", "hitsPerPage": 1}); 1000];
     engine.run_multi_search(json!({"queries": queries})).unwrap();
 }

@@ -1,30 +1,46 @@
 //! An in-process engine that applies one task per batch.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use lockstep_index::{Engine, EngineOptions, Version};
+use lockstep_index::{Engine, EngineOptions, LocalShards, Version};
 use lockstep_types::*;
 use serde_json::Value;
 use tempfile::TempDir;
 
+/// The shards of each of the clusters that a test's engine has. Shard 0 owns no documents of the first.
+const CLUSTER_SHARDS: [std::ops::Range<ShardId>; 3] = [1..2, 0..2, 0..5];
+
 pub struct TestEngine {
     pub engine: Engine,
+    /// They get the same tasks as `engine`.
+    pub clusters: Vec<Mutex<LocalShards>>,
     _temporary_directory: TempDir,
 }
 
 impl TestEngine {
-    /// Opens the engine in `directory`, or in a temporary directory.
+    /// Opens the engine in `directory`, or in a temporary directory. In a test, the latter has
+    /// clusters.
     pub fn open(directory: Option<&Path>) -> Self {
         Self::with_options(directory, EngineOptions::default())
     }
 
     pub fn with_options(directory: Option<&Path>, options: EngineOptions) -> Self {
         let temporary_directory = tempfile::tempdir().unwrap();
+        let create_cluster = |shards: std::ops::Range<ShardId>| {
+            let directory = temporary_directory.path().join(format!("cluster-{}", shards.len()));
+            let options = EngineOptions { indexing_thread_count: 1, ..options.clone() };
+            let mut cluster = LocalShards::create(&directory, options, shards.end).unwrap();
+            cluster.default_placement = Placement::from_shards(&shards.collect()).unwrap();
+            Mutex::new(cluster)
+        };
+        let layouts = CLUSTER_SHARDS.into_iter().filter(|_| cfg!(test) && directory.is_none());
+        let clusters = layouts.map(create_cluster).collect();
         let engine =
-            Engine::open(directory.unwrap_or(temporary_directory.path()), options).unwrap();
+            Engine::open(directory.unwrap_or(&temporary_directory.path().join("node")), options)
+                .unwrap();
         engine.load_committed_state().unwrap();
-        Self { engine, _temporary_directory: temporary_directory }
+        Self { engine, clusters, _temporary_directory: temporary_directory }
     }
 
     pub fn get_version(&self) -> Arc<Version> {
@@ -43,6 +59,10 @@ impl TestEngine {
             TaskInput { uid, enqueued_at: uid, operation: Some(operation), payload: Some(payload) };
         let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
         assert_eq!(self.engine.apply_batch(&batch).unwrap().outcomes[0].error, None);
+        for cluster in &self.clusters {
+            let decision = cluster.lock().unwrap().apply_batch(&batch).unwrap();
+            assert_eq!(decision.result.outcomes[0].error, None);
+        }
     }
 
     pub fn update_settings(&self, index_uid: &str, settings: &Value) {

@@ -21,6 +21,7 @@ mod query_rules;
 mod relevance_cases;
 mod request_cost;
 mod samples;
+mod sharded;
 mod text_cases;
 mod text_model;
 mod text_model_words;

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use lockstep_index::SettingsPatch;
 use serde_json::{Value, json};
 
+use crate::client::INDEX_UID;
 use crate::harness::TestEngine;
 
 /// Linear work takes about a second here, and quadratic work many minutes.
@@ -21,9 +22,17 @@ fn run_with_timeout(run: impl FnOnce() + Send + 'static) {
     receiver.recv_timeout(TIMEOUT).expect("the work neither fails nor exceeds TIMEOUT");
 }
 
+/// It has no clusters, which would multiply the time.
+fn create_engine(settings: Value, documents: Value) -> TestEngine {
+    let mut engine = TestEngine::open(None);
+    engine.clusters.clear();
+    engine.add_index(INDEX_UID, settings, documents);
+    engine
+}
+
 fn index_codes(codes: &[String]) -> TestEngine {
     let documents = codes.iter().zip(0..).map(|(code, id)| json!({"id": id, "code": code}));
-    TestEngine::with_index(json!({"filterableAttributes": ["code"]}), documents.collect())
+    create_engine(json!({"filterableAttributes": ["code"]}), documents.collect())
 }
 
 fn search_substrings(engine: &TestEngine, patterns: &[String]) -> Vec<u64> {
@@ -77,8 +86,7 @@ fn a_long_searchable_list_is_rated_once() {
         let names = list_names(300_000);
         let mut document = Value::from_iter(names[..5000].iter().map(|name| (name, "pad")));
         document["id"] = json!(1);
-        let engine =
-            TestEngine::with_index(json!({"searchableAttributes": names}), json!([document]));
+        let engine = create_engine(json!({"searchableAttributes": names}), json!([document]));
         assert_eq!(engine.search_ids(json!({"q": "pad"})), [1]);
     });
 }
@@ -89,7 +97,7 @@ fn long_separator_lists_take_linear_time() {
         let names = list_names(400_000);
         let settings =
             json!({"separatorTokens": names[..200_000], "nonSeparatorTokens": names[200_000..]});
-        let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": "brakex7pad"}]));
+        let engine = create_engine(settings, json!([{"id": 1, "name": "brakex7pad"}]));
         assert_eq!(engine.search_ids(json!({"q": "pad"})), [1]);
     });
 }
@@ -128,7 +136,7 @@ fn synonyms_past_the_word_budget_are_not_read() {
     run_with_timeout(|| {
         let words = list_words(300_000);
         let settings = json!({"synonyms": {"brake": words}, "searchCutoffMs": 0});
-        let engine = TestEngine::with_index(settings, json!([{"id": 1, "name": "brake"}]));
+        let engine = create_engine(settings, json!([{"id": 1, "name": "brake"}]));
         for _ in 0..1000 {
             assert_eq!(engine.search_ids(json!({"q": "brake ".repeat(64)})), [1]);
         }
@@ -141,10 +149,8 @@ fn repeated_locales_are_stemmed_once() {
         let rule = json!({"attributePatterns": ["*"], "locales": (["deu", "en"].repeat(50_000))});
         // No stemmer changes these words, so repeated stemming takes time but no memory.
         let text = list_words(7000).join("x ") + "x bremsen";
-        let engine = TestEngine::with_index(
-            json!({"localizedAttributes": [rule]}),
-            json!([{"id": 1, "text": text}]),
-        );
+        let engine =
+            create_engine(json!({"localizedAttributes": [rule]}), json!([{"id": 1, "text": text}]));
         assert_eq!(engine.search_ids(json!({"q": "bremse ", "attributesToHighlight": ["*"]})), [1]);
     });
 }
@@ -154,7 +160,7 @@ fn long_searchable_and_part_number_lists_take_linear_time() {
     run_with_timeout(|| {
         let names = list_names(200_000);
         let settings = json!({"searchableAttributes": names, "partNumberAttributes": names});
-        let engine = TestEngine::with_index(settings, json!([{"id": 1, "x7": "AB1234"}]));
+        let engine = create_engine(settings, json!([{"id": 1, "x7": "AB1234"}]));
         assert_eq!(engine.search_ids(json!({"q": "AB1234"})), [1]);
     });
 }

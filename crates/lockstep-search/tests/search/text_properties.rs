@@ -285,6 +285,8 @@ fn check_history(seed: u64, document_count: u64, searches_per_round: usize) {
     let random = &mut Random::from_key(&[seed, document_count]);
     let directory = tempfile::tempdir().unwrap();
     let mut engine = TestEngine::open(Some(directory.path()));
+    let mut cluster_owner = TestEngine::open(None);
+    engine.clusters.append(&mut cluster_owner.clusters);
     let (settings, body) = generate_settings(random);
     engine.update_settings(INDEX_UID, &body);
     let mut documents = Vec::new();
@@ -320,8 +322,10 @@ fn check_history(seed: u64, document_count: u64, searches_per_round: usize) {
                 .engine
                 .commit_checkpoint(&engine.engine.create_checkpoint().unwrap().unwrap())
                 .unwrap();
+            let clusters = std::mem::take(&mut engine.clusters);
             drop(engine);
             engine = TestEngine::open(Some(directory.path()));
+            engine.clusters = clusters;
         } else if round == 3 {
             engine.engine.run_pending_merges(|| {}).unwrap();
         }

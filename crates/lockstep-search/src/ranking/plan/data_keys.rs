@@ -46,8 +46,8 @@ pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [Sour
                 .zip(&selections)
                 .map(|(set, selection)| list_candidates(set, selection.as_ref())),
         );
-        if filter.admit_candidates(candidates.iter().map(|it| unite_zones(it).cardinality()).sum())
-        {
+        let count = candidates.iter().map(|it| unite_zones(it).cardinality() as usize).sum();
+        if filter.admit_candidates(alternative, count) {
             let mut matcher = ValueMatcher::new(&filter, alternative);
             for (set, candidates) in sets.iter_mut().zip(candidates) {
                 matcher.add_matches(set, &candidates);

@@ -16,6 +16,11 @@ pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
 /// Like [`expand_alternatives`], but skips those whose [`crate::query::Coverage::neighbors`] occur nowhere.
 /// The alternatives with neighbors are the last.
 pub(super) fn expand_with_neighbors(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
+    // With `attributesToSearchOn`, even a match that lacks its neighbors counts against the limits on
+    // candidates, and these must not depend on which partition has the neighbors.
+    if sets.first().is_some_and(|set| set.nested_scalars.patterns.is_some()) {
+        return expand_alternatives(alternatives, sets);
+    }
     let (independent, dependent) =
         alternatives.split_at(alternatives.partition_point(|it| it.coverage.neighbors == 0));
     expand_alternatives(independent, sets);

@@ -3,12 +3,15 @@
 //! Typos and missing words are allowed only where few documents match without them. Every such count
 //! covers the live documents that the tenant may see, in the attributes that it may search. So the
 //! decision depends on neither the segment layout, nor the request's filter, nor other tenants.
+//! Each such decision goes through a [`Decider`], which extends it to all partitions of an index.
 
 use std::rc::Rc;
 
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{WorkContext, WorkError};
+use smallvec::smallvec;
 
+use super::decisions::{Counts, Decider, DecisionRule, MIN_MATCH_COUNT, Stage, get_rarity_limit};
 use super::expansion::{expand_alternatives, expand_with_neighbors};
 use super::match_rule::MatchRule;
 use super::negations::intersect_negations;
@@ -20,8 +23,6 @@ use crate::ranking::scan::filter::DocumentFilter;
 use crate::ranking::scan::match_scan::{Condition, MatchScan};
 use crate::ranking::scan::union::{Scratch, Union};
 
-/// Words may be missing until this many documents match, and a word with fewer may be misspelled.
-const MIN_MATCH_COUNT: usize = 20;
 /// A hit has at least one in this many of the terms.
 const MAX_TERMS_PER_MATCHED_TERM: usize = 3;
 /// A longer query may lack numbers too, because it is likely to describe more than the part.
@@ -49,6 +50,12 @@ pub(crate) struct MatchSet<'a> {
 /// Counts the documents that the tenant may see.
 struct Counter<'c> {
     filters: Vec<DocumentFilter<'c>>,
+    decider: &'c Decider,
+    /// That of the whole index.
+    document_count: u64,
+    has_tenant: bool,
+    /// The tenant's documents in this partition, once they are counted.
+    visible_count: Option<u64>,
     work: &'c WorkContext,
     scratch: &'c mut Scratch,
     batch: Vec<u32>,
@@ -94,22 +101,28 @@ impl Counter<'_> {
         self.count_union(sets, max_count, |set| set.collect_term(term))
     }
 
+    /// Whether the whole index has a document in a selected source.
     fn has_document(
         &mut self,
         sets: &[SourceSet<'_>],
+        (stage, term): (Stage, usize),
         is_selected: impl Fn(&Source<'_>) -> bool,
     ) -> Result<bool, WorkError> {
-        Ok(self.count_union(sets, 1, |set| set.collect_union(&is_selected))? > 0)
+        self.decider.reaches((stage, term as u64), 1, || {
+            self.count_union(sets, 1, |set| set.collect_union(&is_selected))
+        })
     }
 
     /// Any long query has a truncated key, which changes the answer only if a document has it.
+    /// It only marks the answer as degraded, which any one partition can do.
     fn has_truncated_match(
         &mut self,
         query: &Query,
         sets: &[SourceSet<'_>],
     ) -> Result<bool, WorkError> {
         Ok(query.alternatives.iter().any(|it| it.coverage.is_truncated)
-            && self.has_document(sets, |source| source.coverage.is_truncated)?)
+            && self.count_union(sets, 1, |set| set.collect_union(|it| it.coverage.is_truncated))?
+                > 0)
     }
 
     /// Restricts the sources that need stop words to the documents that have them. If there are too
@@ -124,8 +137,11 @@ impl Counter<'_> {
         let candidates = self.list_candidates(sets, MAX_STOP_WORD_CANDIDATE_COUNT, |set| {
             Condition::from_union(set.collect_union(is_candidate))
         })?;
-        let is_admitted = candidates.is_some();
-        let mut candidates = candidates.into_iter().flatten();
+        let threshold = MAX_STOP_WORD_CANDIDATE_COUNT + 1;
+        let count = candidates.as_ref().map_or(threshold, |it| it.iter().map(Vec::len).sum());
+        let is_admitted =
+            !self.decider.reaches::<WorkError>((Stage::StopWords, 0), threshold, || Ok(count))?;
+        let mut candidates = candidates.filter(|_| is_admitted).into_iter().flatten();
         for set in sets {
             let ordinals = candidates.next().unwrap_or_default();
             set.require_stop_words(&query.stop_word_phrase, ordinals, self.scratch);
@@ -155,22 +171,33 @@ impl Counter<'_> {
         Ok(Some(lists))
     }
 
-    /// Whether few enough documents have `term` for it to be a misspelling. A large catalog repeats
-    /// its misspellings, so the limit is half the square root of the document count.
+    /// Whether few enough of the tenant's documents have `term` for it to be a misspelling.
     fn is_rare(&mut self, sets: &[SourceSet<'_>], term: usize) -> Result<bool, WorkError> {
-        let get_limit =
-            |document_count: u64| MIN_MATCH_COUNT.max(document_count.isqrt() as usize / 2);
-        let max_limit = get_limit(self.filters.iter().map(|filter| filter.document_count).sum());
-        let count = self.count_term(sets, term, max_limit)?;
-        if count < MIN_MATCH_COUNT || count == max_limit {
-            return Ok(count < max_limit);
+        let (decider, key) = (self.decider, (Stage::OneTypo, term as u64));
+        let max_limit = get_rarity_limit(match decider.is_partition() {
+            true => self.document_count,
+            false => self.filters.iter().map(|filter| filter.document_count).sum(),
+        });
+        if !self.has_tenant || max_limit == MIN_MATCH_COUNT {
+            return Ok(!decider.reaches(key, max_limit, || self.count_term(sets, term, max_limit))?);
         }
-        let document_counts =
+        let outcome = decider.decide(key, DecisionRule::Rare, || {
+            let count = self.count_term(sets, term, max_limit)?;
+            // At either end of the limit's range, the number of documents does not matter.
+            let is_decided =
+                count == max_limit || (count < MIN_MATCH_COUNT && !decider.is_partition());
+            Ok(smallvec![count as u64, if is_decided { 0 } else { self.count_visible(sets) }])
+        });
+        outcome.map(|outcome| outcome == 1)
+    }
+
+    fn count_visible(&mut self, sets: &[SourceSet<'_>]) -> u64 {
+        let counts =
             sets.iter().zip(&self.filters).map(|(set, filter)| match filter.count_rejected() {
                 Some(_) => filter.document_count,
                 None => filter.select_documents(set.view, set.view.live()).cardinality(),
             });
-        Ok(count < get_limit(document_counts.sum()))
+        *self.visible_count.get_or_insert_with(|| counts.sum())
     }
 }
 
@@ -181,12 +208,14 @@ pub(crate) fn is_category_match(source: &Source<'_>) -> bool {
 }
 
 impl<'a> MatchSet<'a> {
-    /// `sets` are empty. `tenant_filters` has an element for each.
+    /// `sets` are empty. `tenant_filters` has an element for each. `document_count` is that of the
+    /// whole index.
     pub fn new(
         text: &QueryText<'_>,
         strategy: MatchingStrategy,
         sets: Vec<SourceSet<'a>>,
         tenant_filters: Option<&[SplitFilter<'_>]>,
+        (decider, document_count): (&Decider, u64),
         (work, scratch): (&WorkContext, &mut Scratch),
     ) -> Result<Self, WorkError> {
         let create_filter = |(number, set): (usize, &SourceSet<'a>)| {
@@ -194,6 +223,10 @@ impl<'a> MatchSet<'a> {
         };
         let mut counter = Counter {
             filters: sets.iter().enumerate().map(create_filter).collect(),
+            decider,
+            document_count,
+            has_tenant: tenant_filters.is_some(),
+            visible_count: None,
             work,
             scratch,
             batch: Vec::new(),
@@ -210,11 +243,13 @@ impl<'a> MatchSet<'a> {
         let mut match_strategy = strategy;
         if let Some(mut query) = text.build_part_number_query() {
             let (whole, others) = query.alternatives.split_at(1);
+            decider.begin_candidate_stage(Stage::PartNumberCandidates);
             expand_alternatives(whole, &mut this.sets);
-            let is_complete = counter.has_document(&this.sets, |_| true)?;
+            let is_complete = counter.has_document(&this.sets, (Stage::PartNumber, 0), |_| true)?;
             if is_complete && text.has_separate_word() {
                 match_strategy = MatchingStrategy::All;
             } else if is_complete {
+                decider.begin_candidate_stage(Stage::Candidates);
                 expand_alternatives(others, &mut this.sets);
                 query.is_degraded |= !query.stop_word_phrase.is_empty()
                     && !counter.check_stop_words(&query, &mut this.sets)?;
@@ -229,6 +264,7 @@ impl<'a> MatchSet<'a> {
             this.sets.iter_mut().for_each(|set| set.sources.clear());
         }
         this.query = text.build_query().into();
+        decider.begin_candidate_stage(Stage::Candidates);
         expand_with_neighbors(&this.query.alternatives, &mut this.sets);
         intersect_negations(&this.query, &mut this.sets, counter.scratch);
         if !this.query.stop_word_phrase.is_empty()
@@ -248,14 +284,17 @@ impl<'a> MatchSet<'a> {
             this.choose_rule(match_strategy, &mut counter)?;
             let sources =
                 this.sets.iter().flat_map(|set| &set.sources).filter(|it| is_category_match(it));
-            for term in
-                iterate_terms(sources.fold(0, |terms, source| terms | source.coverage.terms))
-            {
+            let terms = match decider.is_partition() {
+                true => this.query.get_all_terms(),
+                false => sources.fold(0, |terms, source| terms | source.coverage.terms),
+            };
+            for term in iterate_terms(terms) {
                 let is_selected = |source: &Source<'_>| {
                     is_category_match(source) && source.coverage.terms >> term & 1 != 0
                 };
+                let key = (Stage::Categories, term);
                 this.category_terms |=
-                    TermMask::from(counter.has_document(&this.sets, is_selected)?) << term;
+                    TermMask::from(counter.has_document(&this.sets, key, is_selected)?) << term;
             }
         }
         Ok(this)
@@ -276,16 +315,23 @@ impl<'a> MatchSet<'a> {
     ) -> Result<(), WorkError> {
         let query = Rc::make_mut(&mut self.query);
         for candidate in &query.typo_candidates {
+            let term = candidate.term;
             for typo_count in 1..=candidate.max_typos {
                 counter.work.check_cancellation()?;
                 let is_needed = match typo_count {
                     _ if strategy != MatchingStrategy::Any => true,
-                    1 => counter.is_rare(&self.sets, candidate.term)?,
-                    _ => counter.count_term(&self.sets, candidate.term, 1)? == 0,
+                    1 => counter.is_rare(&self.sets, term)?,
+                    _ => !counter.decider.reaches((Stage::TwoTypos, term as u64), 1, || {
+                        counter.count_term(&self.sets, term, 1)
+                    })?,
                 };
                 if !is_needed {
                     break;
                 }
+                counter.decider.begin_candidate_stage(match typo_count {
+                    1 => Stage::OneTypoCandidates,
+                    _ => Stage::TwoTypoCandidates,
+                });
                 let alternative = candidate.create_alternative(typo_count);
                 expand_alternatives(std::slice::from_ref(&alternative), &mut self.sets);
                 query.alternatives.push(alternative);
@@ -331,18 +377,18 @@ impl<'a> MatchSet<'a> {
             let loosest = self.rule.max_missing_count;
             if counted_terms != all_terms {
                 self.rule.required_terms = counted_terms;
-                if self.tighten_rule(1..=1, counter)? {
+                if self.tighten_rule(Stage::RequiredTerms, 1..=1, counter)? {
                     return Ok(());
                 }
                 self.rule.required_terms = required_terms;
                 self.known.fill(KnownMatches::default());
             }
-            if self.tighten_rule(0..=0, counter)? {
+            if self.tighten_rule(Stage::CompleteMatches, 0..=0, counter)? {
                 return Ok(());
             }
             let complete =
                 std::mem::replace(&mut self.known, vec![KnownMatches::default(); self.sets.len()]);
-            if loosest == 1 || !self.tighten_rule(1..=loosest - 1, counter)? {
+            if loosest == 1 || !self.tighten_rule(Stage::MissingWords, 1..=loosest - 1, counter)? {
                 self.rule.max_missing_count = loosest;
                 self.known.fill(KnownMatches::default());
             }
@@ -354,25 +400,32 @@ impl<'a> MatchSet<'a> {
     /// The terms with the fewest documents, among those that have any.
     fn find_rarest_terms(&self, counter: &mut Counter<'_>) -> Result<TermMask, WorkError> {
         let counted_terms = self.query.get_all_terms() & !self.query.optional_terms;
-        let mut terms = Vec::from_iter(iterate_terms(counted_terms));
-        terms.sort_by_cached_key(|term| {
-            self.sets.iter().map(|set| set.collect_term(*term).document_count).sum::<u64>()
-        });
-        let (mut rarest, mut min_count) = (counted_terms, usize::MAX);
-        for term in terms {
-            match counter.count_term(&self.sets, term, min_count.saturating_add(1))? {
-                0 => {}
-                count if count < min_count => (rarest, min_count) = (1 << term, count),
-                count => rarest |= TermMask::from(count == min_count) << term,
+        let decider = counter.decider;
+        let rarest = decider.decide((Stage::RequiredTerms, 0), DecisionRule::Smallest, || {
+            let mut terms = Vec::from_iter(iterate_terms(counted_terms));
+            terms.sort_by_cached_key(|term| {
+                self.sets.iter().map(|set| set.collect_term(*term).document_count).sum::<u64>()
+            });
+            let (mut counts, mut max_count) =
+                (Counts::from_elem(0, self.query.term_count), usize::MAX);
+            for term in terms {
+                let count = counter.count_term(&self.sets, term, max_count)?;
+                counts[term] = count as u64;
+                // A term that is frequent in one partition can still be the rarest in all.
+                if count > 0 && !decider.is_partition() {
+                    max_count = max_count.min(count + 1);
+                }
             }
-        }
-        Ok(rarest)
+            Ok(counts)
+        })?;
+        Ok(if rarest == 0 { counted_terms } else { rarest })
     }
 
     /// Sets the rule to the first of `missing_counts` with [`MIN_MATCH_COUNT`] matches, and
     /// returns whether there is one. One scan finds it: the rule tightens whenever the matches so far allow that.
     fn tighten_rule(
         &mut self,
+        stage: Stage,
         missing_counts: std::ops::RangeInclusive<u32>,
         counter: &mut Counter<'_>,
     ) -> Result<bool, WorkError> {
@@ -414,10 +467,18 @@ impl<'a> MatchSet<'a> {
                 break;
             }
         }
-        let is_found = matches.len() >= MIN_MATCH_COUNT;
-        matches
-            .into_iter()
-            .for_each(|(_, number, ordinal)| self.known[number].ordinals.push(ordinal));
-        Ok(is_found)
+        // The scan has found all matches of each rule that has fewer than `MIN_MATCH_COUNT`.
+        let count_matches =
+            |max_count| matches.iter().filter(|it| it.0 <= max_count).count() as u64;
+        let threshold = DecisionRule::FirstReaching(MIN_MATCH_COUNT as u64);
+        let max_count = strictest
+            + counter.decider.decide::<WorkError>((stage, 0), threshold, || {
+                Ok(missing_counts.clone().map(count_matches).collect())
+            })? as u32;
+        rule.max_missing_count = rule.max_missing_count.min(max_count);
+        for (_, number, ordinal) in matches.into_iter().filter(|it| it.0 <= max_count) {
+            self.known[number].ordinals.push(ordinal);
+        }
+        Ok(missing_counts.contains(&max_count))
     }
 }

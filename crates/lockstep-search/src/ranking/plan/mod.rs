@@ -2,6 +2,7 @@
 
 pub(super) mod broad_matches;
 mod data_keys;
+pub(super) mod decisions;
 mod expansion;
 pub(super) mod match_list;
 pub(super) mod match_rule;

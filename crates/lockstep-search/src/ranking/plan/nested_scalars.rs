@@ -7,6 +7,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::fmt::Debug;
 use std::rc::Rc;
 
 use croaring::Bitmap;
@@ -19,6 +21,7 @@ use lockstep_index::{
 };
 use lockstep_types::{WorkContext, WorkError};
 
+use super::decisions::Decider;
 use crate::query::Scope;
 
 /// The most documents that are read for one number in one field.
@@ -46,6 +49,7 @@ pub(crate) struct NestedScalarFilter<'a> {
     find_role: RoleFinder<'a>,
     /// The results of `find_role`, by path.
     roles: RefCell<HashMap<String, AttributeRole>>,
+    decider: Decider,
     work: WorkContext,
     /// By path, word and whether it is a prefix: whether it has over `MAX_CANDIDATE_COUNT` documents.
     are_frequent: RefCell<HashMap<(String, String, bool), bool>>,
@@ -59,6 +63,7 @@ impl<'a> NestedScalarFilter<'a> {
         index: &'a IndexView,
         patterns: Option<&'a [String]>,
         find_role: RoleFinder<'a>,
+        decider: &Decider,
         work: &WorkContext,
     ) -> Self {
         Self {
@@ -66,6 +71,7 @@ impl<'a> NestedScalarFilter<'a> {
             patterns,
             find_role,
             roles: RefCell::default(),
+            decider: decider.clone(),
             work: work.clone(),
             are_frequent: RefCell::default(),
             error: Cell::new(None),
@@ -84,7 +90,8 @@ impl<'a> NestedScalarFilter<'a> {
                     .filter(|it| it.field_name == field_name)
                     .flat_map(|found| list_live_documents(segment, &found, path))
             });
-            !self.admit_candidates(candidates.take(MAX_CANDIDATE_COUNT + 1).count() as u64)
+            let count = candidates.take(MAX_CANDIDATE_COUNT + 1).count();
+            !self.admit_candidates((path, word, is_prefix), count)
         })
     }
 
@@ -93,9 +100,13 @@ impl<'a> NestedScalarFilter<'a> {
         self.rules.is_some_and(|rules| rules.contains_value(value))
     }
 
-    /// Returns whether `count` documents may be read for one alternative. If not, the answer is degraded.
-    pub fn admit_candidates(&self, count: u64) -> bool {
-        let is_admitted = count <= MAX_CANDIDATE_COUNT as u64;
+    /// Returns whether the documents that may match `subject` may be read. If not, the answer is
+    /// degraded. `count` is their number in this partition.
+    pub fn admit_candidates(&self, subject: impl Debug, count: usize) -> bool {
+        let key = self.decider.create_candidate_key(subject);
+        let is_admitted =
+            self.decider.reaches::<Infallible>(key, MAX_CANDIDATE_COUNT + 1, || Ok(count))
+                == Ok(false);
         self.is_degraded.set(self.is_degraded.get() || !is_admitted);
         is_admitted
     }
