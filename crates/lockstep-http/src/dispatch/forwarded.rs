@@ -10,6 +10,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use super::{match_route, serve_and_record};
 use crate::Api;
 use crate::read::forwarded::{decode_request, encode_response};
+use crate::read::shards::serve_shard_call;
 use crate::request::Request;
 use crate::request::body::BodyReader;
 
@@ -20,6 +21,9 @@ async fn serve_request(
     terms: ForwardTerms,
     work: WorkContext,
 ) -> Result<Bytes, Decline> {
+    if let Some(terms) = terms.get_shard_terms() {
+        return serve_shard_call(api, message, terms, &work).await;
+    }
     let (head, body) = decode_request(message, terms).ok_or(Decline::Unsuitable)?;
     let matched = match_route(&head.method, head.uri.path()).or(Err(Decline::Unsuitable))?;
     let mut request = Request::new(matched, head, BodyReader::from_bytes(body));

@@ -11,11 +11,14 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::forwarded;
+use super::shards::ShardedRead;
 use crate::Api;
 use crate::admission::{SearchPermit, wait_until_deadline};
 use crate::auth::Access;
 use crate::request::body::JSON_CONTENT_TYPE;
-use crate::request::{ReadContext, ReadFunction, ReadParser, Request};
+use crate::request::{
+    ReadContext, ReadFunction, ReadParser, ReadStep, Request, run_on_version, start_read,
+};
 use crate::response::{
     ApiResult, Response, build_error_response, build_response, set_node_header, set_stale_header,
 };
@@ -34,18 +37,20 @@ pub(super) struct HttpRead<'a> {
     pub execute: Option<ReadFunction>,
     /// How long a large read may wait for the parse budget and for admission together.
     pub wait_timeout: Duration,
+    pub allows_stale: bool,
 }
 
 /// Returns the permits of the parse budget, if the read is large, and that of admission.
-fn acquire_permits<'a>(
+fn acquire_permits<'a: 'b, 'b>(
     api: &'a Api,
-    request: &'a Request,
+    request: &'b Request,
+    access: &'a Access,
     body_bytes: usize,
     timeout: Duration,
     has_waited: bool,
-) -> impl Future<Output = ApiResult<(Option<Vec<SemaphorePermit<'a>>>, SearchPermit<'a>)>> + Send {
+) -> impl Future<Output = ApiResult<(Option<Vec<SemaphorePermit<'a>>>, SearchPermit<'b>)>> + Send {
     let admission = request.acquire_search_permit(api, has_waited);
-    let (sender, deadline) = (request.credential.get_sender(), Instant::now() + timeout);
+    let (sender, deadline) = (access.credential.get_sender(), Instant::now() + timeout);
     let parse_permit =
         api.parse_budget.acquire_read_permit(sender, &request.head, body_bytes, deadline);
     async move {
@@ -73,46 +78,64 @@ impl ReadExecutor for HttpRead<'_> {
     }
 
     async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Response> {
-        let Self { api, request, access, body, parse, execute, wait_timeout } = self;
         // The keys may have become current while the read waited.
-        if access.is_err() {
-            *access = request.authorize(api);
+        if self.access.is_err() {
+            self.access = self.request.authorize(self.api);
         }
-        let access = match access {
-            Ok(access) => &*access,
+        let Self { api, request, body, parse, .. } = self;
+        let access = match &self.access {
+            Ok(access) => access,
             Err(error) => return LocalOutcome::Answered(build_error_response(error.clone())),
         };
         let permits =
-            match acquire_permits(api, request, body.len(), *wait_timeout, gate.has_waited()).await
-            {
-                Ok(permits) => permits,
-                Err(error) => return refuse_admission(error),
-            };
-        let Some(version) = api.engine.get_version() else { return LocalOutcome::Unsuitable };
+            acquire_permits(api, request, access, body.len(), self.wait_timeout, gate.has_waited());
+        let (parse_permit, permit) = match permits.await {
+            Ok(permits) => permits,
+            Err(error) => return refuse_admission(error),
+        };
+        let Some(mut version) = api.engine.get_version() else { return LocalOutcome::Unsuitable };
         if let Err(error) = api.authenticator.check_peer_keys(&request.credential) {
             return LocalOutcome::Answered(build_error_response(error));
         }
-        let (freshness, result) = match gate.check_version(version.position) {
+        let (mut freshness, step) = match gate.check_version(version.position) {
             VersionCheck::Unsuitable => return LocalOutcome::Unsuitable,
             VersionCheck::Refused(freshness, error) => (freshness, Err(error)),
             VersionCheck::Accepted(freshness) => {
-                let run = || {
-                    let context =
-                        ReadContext { api, request, access, version: &version, freshness };
-                    lockstep_search::limit_rendering_memory(&api.config.memory_budget, || {
-                        match execute.take() {
-                            Some(execute) => execute(&context),
-                            None => (parse(request, body)?.execute)(&context),
-                        }
-                    })
+                let context = ReadContext { api, request, access, version: &version, freshness };
+                let run = || match self.execute.take() {
+                    Some(execute) => start_read(&context, execute),
+                    None => start_read(&context, parse(request, body)?.execute),
                 };
-                match api.engine.run_checked_read(&version, run) {
-                    Ok(result) => (freshness, result),
+                match run_on_version(api, &version, run) {
+                    Ok(step) => (freshness, step),
                     Err(error) => return LocalOutcome::Failed(error),
                 }
             }
         };
-        drop(permits);
+        drop(permit);
+        let result = match step {
+            Ok(ReadStep::Finished(json)) => Ok(json),
+            Ok(step) => {
+                let (parse, allows_stale) = (*parse, self.allows_stale);
+                let (version, freshness) = (&mut version, &mut freshness);
+                let read = ShardedRead {
+                    api,
+                    request,
+                    access,
+                    body,
+                    parse,
+                    allows_stale,
+                    version,
+                    freshness,
+                };
+                match Box::pin(read.finish_read(gate, step)).await {
+                    Ok(result) => result,
+                    Err(error) => return LocalOutcome::Failed(error),
+                }
+            }
+            Err(error) => Err(error),
+        };
+        drop(parse_permit);
 
         let mut response = result
             .and_then(|json| api.search_admission.admit_response(json))

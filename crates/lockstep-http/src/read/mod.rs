@@ -4,6 +4,7 @@
 pub(crate) mod forwarded;
 mod local;
 mod options;
+pub(crate) mod shards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,7 +75,9 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     let _reservation =
         is_large.then(|| api.config.memory_budget.force_reserve(request_bytes as u64));
     let execute = Some(execute).filter(|_| !is_large);
-    let mut read = local::HttpRead { api, request, access, body, parse, execute, wait_timeout };
+    let allows_stale = mode != ReadMode::Fresh;
+    let mut read =
+        local::HttpRead { api, request, access, body, parse, execute, wait_timeout, allows_stale };
     match terms {
         None => replica.reads.serve_read(&mut read, options).await,
         Some(terms) => {

@@ -14,7 +14,9 @@ use lockstep_parameters::{FromParameter, parse_body};
 use lockstep_types::{ErrorCode, WorkContext};
 
 use self::body::{BodyReader, match_content_type};
-pub(crate) use self::read_plan::{ReadContext, ReadFunction, ReadPlan};
+pub(crate) use self::read_plan::{
+    ReadContext, ReadFunction, ReadOutput, ReadPlan, ReadStep, run_on_version, start_read,
+};
 pub(crate) use self::route::{Handler, ReadParser, Route, RouteMatch};
 use crate::Api;
 use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};

@@ -1,12 +1,19 @@
 //! A read of the index state between its parsing and its execution.
 
+use std::time::Instant;
+
 use lockstep_cluster::lease::Freshness;
 use lockstep_index::Version;
+use lockstep_search::{ReadRequest, SearchSummary};
+use lockstep_types::EngineError;
 
 use super::Request;
 use crate::Api;
 use crate::auth::Access;
 use crate::response::{ApiResult, serialize_json};
+
+/// Holds a typical page of 20 hits without reallocation.
+const INITIAL_RESPONSE_BYTES: usize = 16 << 10;
 
 pub(crate) struct ReadContext<'a> {
     pub api: &'a Api,
@@ -16,14 +23,40 @@ pub(crate) struct ReadContext<'a> {
     pub freshness: Freshness,
 }
 
-pub(crate) type ReadFunction = Box<dyn FnOnce(&ReadContext) -> ApiResult<Vec<u8>> + Send>;
+pub(crate) type ReadFunction = Box<dyn FnOnce(&ReadContext) -> ApiResult<ReadStep> + Send>;
 
 /// A parsed read.
 pub(crate) struct ReadPlan {
     /// `minTaskUid` and `minTaskTimeoutMs` of the request body.
     pub min_task: lockstep_search::Freshness,
-    /// Returns the response JSON.
     pub execute: ReadFunction,
+}
+
+/// What remains of a read once it has its access rights and its version.
+#[expect(clippy::large_enum_variant, reason = "every search would pay for a box")]
+pub(crate) enum ReadStep {
+    /// The response JSON. Every node has the metadata of every index.
+    Finished(Vec<u8>),
+    /// The documents may be on other shards.
+    ReadDocuments(ReadRequest, FinishFunction),
+}
+
+/// The result of a [`ReadRequest`].
+pub(crate) struct ReadOutput {
+    pub json: Vec<u8>,
+    pub summaries: Vec<SearchSummary>,
+    pub start_time: Instant,
+}
+
+/// Returns the response JSON.
+pub(crate) type FinishFunction =
+    Box<dyn FnOnce(&ReadContext, &ReadRequest, ReadOutput) -> ApiResult<Vec<u8>> + Send>;
+
+impl ReadStep {
+    /// The response is the unchanged output of `request`.
+    pub(crate) fn from_request(request: ReadRequest) -> ApiResult<Self> {
+        Ok(Self::ReadDocuments(request, Box::new(|_, _, output| Ok(output.json))))
+    }
 }
 
 impl ReadPlan {
@@ -33,7 +66,31 @@ impl ReadPlan {
     ) -> ApiResult<Self> {
         Ok(Self {
             min_task: Default::default(),
-            execute: Box::new(|context| Ok(serialize_json(&render(context)?))),
+            execute: Box::new(|context| Ok(ReadStep::Finished(serialize_json(&render(context)?)))),
         })
+    }
+}
+
+/// Runs `read` on the current thread, within the budget for responses.
+pub(crate) fn run_on_version<T>(
+    api: &Api,
+    version: &Version,
+    read: impl FnOnce() -> T,
+) -> Result<T, EngineError> {
+    let run = || lockstep_search::limit_rendering_memory(&api.config.memory_budget, read);
+    api.engine.run_checked_read(version, run)
+}
+
+/// Applies the access rights, and finishes the read if this node has all its documents.
+pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiResult<ReadStep> {
+    match execute(context)? {
+        ReadStep::ReadDocuments(request, finish) if request.is_local(context.version) => {
+            let (start_time, mut json) =
+                (Instant::now(), Vec::with_capacity(INITIAL_RESPONSE_BYTES));
+            let summaries = request.execute(context.version, &context.request.work, &mut json)?;
+            finish(context, &request, ReadOutput { json, summaries, start_time })
+                .map(ReadStep::Finished)
+        }
+        step => Ok(step),
     }
 }

@@ -9,7 +9,7 @@ use lockstep_index::filter::parse_deletion_filter;
 use lockstep_index::validate_version;
 use lockstep_ingest::payload::{CharsetDecoder, PayloadValidator, WriteContext};
 use lockstep_parameters::{Fields, Parameters};
-use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest};
+use lockstep_search::{FetchRequest, FilterJson, GetDocumentRequest, ReadRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{DocumentFormat, ErrorCode, FullFeed, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
-use crate::request::{ReadContext, ReadPlan, Request};
+use crate::request::{ReadContext, ReadPlan, ReadStep, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
 use crate::write::id_list::{submit_deletion, submit_deletion_body};
 use crate::write::{submit_documents, submit_request, submit_task};
@@ -49,17 +49,10 @@ impl Parameters for FilterDeletion {
 fn plan_fetch(mut fetch: FetchRequest) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: fetch.freshness,
-        execute: Box::new(move |ReadContext { version, request, access, .. }| {
+        execute: Box::new(move |ReadContext { request, access, .. }| {
             fetch.exclude_attributes(access.get_excluded_attributes())?;
-            let mut output = Vec::new();
-            lockstep_search::fetch_documents(
-                version,
-                &request.index_uid,
-                &fetch,
-                &request.work,
-                &mut output,
-            )?;
-            Ok(output)
+            let index_uid = request.index_uid.clone();
+            ReadStep::from_request(ReadRequest::Fetch { index_uid, request: fetch })
         }),
     })
 }
@@ -76,12 +69,14 @@ pub(super) fn parse_get_document(request: &Request, _: &[u8]) -> ApiResult<ReadP
     let mut options = GetDocumentRequest::from_query_pairs(request.query.pairs())?;
     Ok(ReadPlan {
         min_task: options.freshness,
-        execute: Box::new(move |ReadContext { version, request, access, .. }| {
+        execute: Box::new(move |ReadContext { request, access, .. }| {
             options.excluded = access.get_excluded_attributes();
-            let Request { index_uid, resource_id, .. } = request;
-            let mut output = Vec::new();
-            lockstep_search::get_document(version, index_uid, resource_id, &options, &mut output)?;
-            Ok(output)
+            let (index_uid, document_id) = (request.index_uid.clone(), request.resource_id.clone());
+            ReadStep::from_request(ReadRequest::Document {
+                index_uid,
+                document_id,
+                request: options,
+            })
         }),
     })
 }

@@ -2,9 +2,8 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Instant;
 
-use lockstep_search::{FacetSearchRequest, MultiSearchRequest, SearchRequest};
+use lockstep_search::{FacetSearchRequest, MultiSearchRequest, ReadRequest, SearchRequest};
 use lockstep_types::ErrorCode;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -15,12 +14,9 @@ use uuid::Uuid;
 use crate::Api;
 use crate::auth::Access;
 use crate::request::body::parse_json;
-use crate::request::{ReadContext, ReadPlan, Request};
+use crate::request::{ReadContext, ReadOutput, ReadPlan, ReadStep, Request};
 use crate::response::{ApiResult, respond_ok};
 use crate::search_log::{ExecutedQuery, LoggedSearch, RecentSearches, RequestExcerpt};
-
-/// Holds a typical page of 20 hits without reallocation.
-const INITIAL_RESPONSE_BYTES: usize = 16 << 10;
 
 /// Adds `requestUid` and the freshness fields to the JSON object in `output`.
 fn append_response_fields(
@@ -80,32 +76,63 @@ fn insert_metadata(metadata: Vec<Value>, response: &[u8]) -> ApiResult<Vec<u8>> 
     Ok(output)
 }
 
-fn record_request(
+/// Logs a search or a multi-search, and adds the fields that do not depend on documents.
+fn finish_search(
     context: &ReadContext,
-    queries: &[ExecutedQuery<'_>],
-    start_time: Instant,
+    request: &ReadRequest,
+    ReadOutput { mut json, summaries, start_time }: ReadOutput,
     excerpt: &RequestExcerpt,
-) {
-    let key_uid = context.access.credential.get_key_uid();
-    context.api.search_log.record_request(queries, start_time.elapsed(), key_uid, excerpt);
+) -> ApiResult<Vec<u8>> {
+    let record_queries = |queries: &[ExecutedQuery<'_>]| {
+        let key_uid = context.access.credential.get_key_uid();
+        context.api.search_log.record_request(queries, start_time.elapsed(), key_uid, excerpt);
+    };
+    let has_request_uid = match request {
+        ReadRequest::Search { index_uid, request } => {
+            let summary = summaries[0];
+            record_queries(&[ExecutedQuery { index_uid, text: request.query(), summary }]);
+            if is_metadata_requested(context.request) {
+                append_metadata(build_metadata(context, index_uid), &mut json);
+            }
+            true
+        }
+        ReadRequest::MultiSearch(searches) => {
+            let queries: Vec<_> = (searches.queries.iter().zip(summaries))
+                .map(|(query, summary)| {
+                    let (index_uid, text) = (&query.index_uid, query.request.query());
+                    ExecutedQuery { index_uid, text, summary }
+                })
+                .collect();
+            record_queries(&queries);
+            if is_metadata_requested(context.request) {
+                let metadata = queries.iter().map(|it| build_metadata(context, it.index_uid));
+                if searches.is_federated() {
+                    append_metadata(metadata.collect(), &mut json);
+                } else {
+                    json = insert_metadata(metadata.collect(), &json)?;
+                }
+            }
+            searches.is_federated()
+        }
+        _ => unreachable!("only `create_search_step` calls this"),
+    };
+    Ok(append_response_fields(context, json, has_request_uid))
+}
+
+fn create_search_step(request: ReadRequest, excerpt: RequestExcerpt) -> ApiResult<ReadStep> {
+    Ok(ReadStep::ReadDocuments(
+        request,
+        Box::new(move |context, request, output| finish_search(context, request, output, &excerpt)),
+    ))
 }
 
 fn plan_search(mut search: SearchRequest, excerpt: RequestExcerpt) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: search.freshness,
         execute: Box::new(move |context| {
-            let (start_time, Request { index_uid, work, .. }) = (Instant::now(), context.request);
-            search.apply_restrictions(context.access.get_restrictions(index_uid)?)?;
-            let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            let version = context.version;
-            let summary =
-                lockstep_search::execute_search(version, index_uid, &search, work, &mut output)?;
-            let query = ExecutedQuery { index_uid, text: search.query(), summary };
-            record_request(context, &[query], start_time, &excerpt);
-            if is_metadata_requested(context.request) {
-                append_metadata(build_metadata(context, index_uid), &mut output);
-            }
-            Ok(append_response_fields(context, output, true))
+            let index_uid = context.request.index_uid.clone();
+            search.apply_restrictions(context.access.get_restrictions(&index_uid)?)?;
+            create_search_step(ReadRequest::Search { index_uid, request: search }, excerpt)
         }),
     })
 }
@@ -126,32 +153,12 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     Ok(ReadPlan {
         min_task: searches.freshness,
         execute: Box::new(move |context| {
-            let start_time = Instant::now();
             let mut get_restrictions = context.access.memoize_restrictions();
             searches.apply_restrictions(|index_uid| {
                 context.access.check_body_index_uid(index_uid)?;
                 get_restrictions(index_uid)
             })?;
-            let mut output = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-            let (version, work) = (context.version, &context.request.work);
-            let summaries =
-                lockstep_search::execute_multi_search(version, &searches, work, &mut output)?;
-            let queries: Vec<_> = (searches.queries.iter().zip(summaries))
-                .map(|(query, summary)| {
-                    let (index_uid, text) = (&query.index_uid, query.request.query());
-                    ExecutedQuery { index_uid, text, summary }
-                })
-                .collect();
-            record_request(context, &queries, start_time, &excerpt);
-            if is_metadata_requested(context.request) {
-                let metadata = queries.iter().map(|it| build_metadata(context, it.index_uid));
-                if searches.is_federated() {
-                    append_metadata(metadata.collect(), &mut output);
-                } else {
-                    output = insert_metadata(metadata.collect(), &output)?;
-                }
-            }
-            Ok(append_response_fields(context, output, searches.is_federated()))
+            create_search_step(ReadRequest::MultiSearch(searches), excerpt)
         }),
     })
 }
@@ -160,12 +167,10 @@ pub(super) fn parse_facet_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     let mut search = FacetSearchRequest::from_json(body)?;
     Ok(ReadPlan {
         min_task: search.freshness,
-        execute: Box::new(move |ReadContext { version, request, access, .. }| {
-            let Request { index_uid, work, .. } = request;
-            search.apply_restrictions(access.get_restrictions(index_uid)?)?;
-            let mut output = Vec::new();
-            lockstep_search::execute_facet_search(version, index_uid, &search, work, &mut output)?;
-            Ok(output)
+        execute: Box::new(move |ReadContext { request, access, .. }| {
+            let index_uid = request.index_uid.clone();
+            search.apply_restrictions(access.get_restrictions(&index_uid)?)?;
+            ReadStep::from_request(ReadRequest::FacetSearch { index_uid, request: search })
         }),
     })
 }

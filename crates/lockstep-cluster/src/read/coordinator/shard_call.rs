@@ -31,8 +31,6 @@ const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
 pub struct ReadVersion {
     pub position: AppliedPosition,
     pub freshness: Freshness,
-    /// The oldest batch to which the receiving node can return.
-    pub oldest_batch_uid: u64,
     /// Whether the client accepts `stale: true`.
     pub allows_stale: bool,
 }
@@ -60,10 +58,8 @@ impl ReadCoordinator {
             min_task_count: required_count.max(gate.min_task_count),
             is_stale: version.freshness.stale,
         };
-        let is_usable = |offer: &&OlderVersion| {
-            offer.position.batch_uid >= version.oldest_batch_uid
-                && offer.position.task_uid + 1 >= terms.min_task_count
-        };
+        let is_usable =
+            |offer: &&OlderVersion| count_tasks(Some(offer.position)) >= terms.min_task_count;
         let allows_stale = version.allows_stale && !self.context.config.refuses_stale_reads;
         let forward_terms = ForwardTerms { requirement: Requirement::Shard(terms), min_task: None };
         let forwarder = self.get_shard_forwarder(shard);
