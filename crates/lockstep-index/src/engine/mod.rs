@@ -204,7 +204,7 @@ impl Engine {
         catch_failures(|| self.components.preparer.refresh_preparations(0))
     }
 
-    /// Publishes a version that has no files, without a checkpoint.
+    /// Publishes a version that does not follow from a batch, without a checkpoint.
     pub(crate) fn reset_version(&self, version: Version) {
         self.components.publisher.reset_version(Some(version));
     }

@@ -56,6 +56,25 @@ pub(super) struct ComputedBatch {
 }
 
 impl Engine {
+    /// Replaces the version of a shard by an unsharded one that has only the index `index_uid`, so
+    /// that an offline copy can replay tasks without their decisions. Returns `false` and changes
+    /// nothing if other shards have documents of that index.
+    pub fn extract_whole_index(&self, index_uid: &str) -> bool {
+        let Some(old) = self.get_version().filter(|it| it.shards.is_some()) else { return true };
+        let index = old.indexes.get(index_uid);
+        if index.is_some_and(|index| !index.is_whole()) {
+            return false;
+        }
+        let indexes =
+            index.map(|index| (index_uid.to_owned(), index.clone())).into_iter().collect();
+        let mut version = Version { indexes, shards: None, ..Version::clone(&old) };
+        version.indexes.update_index(index_uid, |index| index.metadata.sharding = None);
+        let digest = version.compute_digest();
+        version.position.iter_mut().for_each(|position| position.digest = digest);
+        self.reset_version(version);
+        true
+    }
+
     pub(super) fn cache_split(&self, split: &ShardSplit, shard: ShardId) {
         let Components { publisher, preparer, split_cache, .. } = &*self.components;
         // The second pass reads what has changed during the first.

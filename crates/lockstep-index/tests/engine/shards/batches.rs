@@ -242,3 +242,17 @@ fn merges_wait_for_the_decision_on_a_computed_batch_and_run_between_batches() {
         id += 20;
     }
 }
+
+#[test]
+fn an_extracted_index_continues_like_an_unsharded_one() {
+    let cluster = &mut Cluster::new(2, false);
+    cluster.shards.default_placement = Placement::from_shard(1);
+    cluster.assert_equal_batch(&[Task::replace_documents(create_documents(0..9))]);
+    let batch = cluster.create_batch(&[Task::delete_documents("[1]")]);
+    assert!(!cluster.shards.engines[0].extract_whole_index(INDEX_UID));
+    let engine = &cluster.shards.engines[1];
+    assert!(engine.extract_whole_index(INDEX_UID));
+    assert_eq!(engine.get_version().unwrap().position, cluster.reference.get_position());
+    let expected = cluster.reference.engine.apply_batch(&batch).unwrap();
+    assert_eq!(engine.apply_batch(&batch).unwrap(), expected);
+}
