@@ -53,7 +53,7 @@ fn create_task(catalog: &Catalog, update: &Update) -> Task {
             version: None,
         },
     };
-    (operation, create_payload(catalog.encode_update(update).into()))
+    (operation, create_payload(catalog.encode_update(update)))
 }
 
 fn create_batch(shards: &LocalShards, task: Option<&Task>) -> BatchInput {

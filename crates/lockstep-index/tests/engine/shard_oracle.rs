@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use lockstep_index::{EngineOptions, IndexView, LocalShards, Version};
-use lockstep_types::{BatchInput, ENGINE_VERSION, IndexOperation, TaskInput, TaskOutcome};
+use lockstep_types::{
+    ApiError, BatchInput, ENGINE_VERSION, ErrorCode, IndexOperation, TaskInput, TaskOutcome,
+};
 use serde_json::Value;
 
 /// The JSON of the live documents of all `views`, by sequence.
@@ -99,7 +101,7 @@ impl ShadowCluster {
         Some(Self { shards, next_task_uid: 0, _directory: directory })
     }
 
-    /// Returns `None` if partitions cannot repeat `batch`, or the test has changed the state otherwise.
+    /// Returns `None` if `batch` exceeds the limits of partitions, or the test has changed the state otherwise.
     pub fn compare_batch(
         mut self,
         batch: &BatchInput,
@@ -117,7 +119,12 @@ impl ShadowCluster {
         }
         let batches = split_into_batches(&batch.tasks);
         let outcomes = batches.flat_map(|it| self.shards.apply_batch(&it).unwrap().result.outcomes);
-        assert_eq!(Vec::from_iter(outcomes), expected_outcomes);
+        let outcomes = Vec::from_iter(outcomes);
+        let is_field_limit = |error: &ApiError| error.code == ErrorCode::DocumentFieldsLimitReached;
+        if outcomes.iter().filter_map(|outcome| outcome.error.as_ref()).any(is_field_limit) {
+            return None;
+        }
+        assert_eq!(outcomes, expected_outcomes);
         assert_equal_state(&self.shards, expected);
         self.next_task_uid += batch.tasks.len() as u64;
         Some(self)

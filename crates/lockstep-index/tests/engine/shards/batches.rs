@@ -58,10 +58,8 @@ impl Cluster {
         decision.result.outcomes[0].error.as_ref().map(|error| error.code)
     }
 
-    fn halve_index(&mut self) {
-        let halved_indexes = BTreeSet::from([INDEX_UID.to_owned()]);
-        let split = ShardSplit { source: 0, target: 1, halved_indexes, ..Default::default() };
-        self.shards.split_shard(&self.create_empty_batch(), split).unwrap();
+    fn halve_index(&mut self) -> BatchDecision {
+        self.shards.split_shard(&self.create_empty_batch(), create_halving()).unwrap()
     }
 
     fn apply_unsharded(&self, task: Task) {
@@ -70,6 +68,11 @@ impl Cluster {
         assert_eq!(result.outcomes[0].error, None);
         self.reference.engine.apply_batch(&batch).unwrap();
     }
+}
+
+fn create_halving() -> ShardSplit {
+    let halved_indexes = BTreeSet::from([INDEX_UID.to_owned()]);
+    ShardSplit { source: 0, target: 1, halved_indexes, ..Default::default() }
 }
 
 fn create_documents(ids: std::ops::Range<u32>) -> Value {
@@ -255,4 +258,36 @@ fn an_extracted_index_continues_like_an_unsharded_one() {
     assert_eq!(engine.get_version().unwrap().position, cluster.reference.get_position());
     let expected = cluster.reference.engine.apply_batch(&batch).unwrap();
     assert_eq!(engine.apply_batch(&batch).unwrap(), expected);
+}
+
+#[test]
+fn a_prepared_halving_follows_later_patches_deletions_and_rewrites() {
+    let decisions = [false, true].map(|prepares| {
+        let cluster = &mut Cluster::new(1, false);
+        cluster.apply_unsharded(Task::update_settings(json!({ "searchableAttributes": ["name"] })));
+        cluster.apply_unsharded(Task::replace_documents(create_documents(0..200)));
+        if prepares {
+            cluster.shards.engines[0].prepare_split(&create_halving(), 0).unwrap();
+        }
+        let patches = (0..20).map(|id| json!({ "id": id, "price": 123_456, "stock": 1 }));
+        cluster.apply_unsharded(Task::update_documents(Value::from_iter(patches)));
+        let rewrites = (15..30).map(|id| json!({ "id": id, "name": "valve" }));
+        cluster.apply_unsharded(Task::update_documents(Value::from_iter(rewrites)));
+        cluster.apply_unsharded(Task::delete_documents(json!([1, 2, 3, 4, 40, 41, 42, 43])));
+        cluster.halve_index()
+    });
+    assert_eq!(decisions[0], decisions[1]);
+}
+
+#[test]
+fn a_new_version_attribute_takes_its_kind_from_the_oldest_document_of_all_partitions() {
+    for oldest_id in 0..8 {
+        let cluster = &mut Cluster::new(3, false);
+        let times = (10..30).map(|id| json!({ "id": id, "revision": "1970-01-01T00:00:00Z" }));
+        cluster.assert_equal_batch(&[
+            Task::replace_documents(json!([{ "id": oldest_id, "revision": 1 }])),
+            Task::replace_documents(Value::from_iter(times)),
+            Task::update_settings(json!({ "versionAttribute": "revision" })),
+        ]);
+    }
 }

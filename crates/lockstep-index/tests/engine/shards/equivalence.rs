@@ -12,7 +12,7 @@ use rand::prelude::*;
 use super::generator::{GlobalTaskGenerator, INDEX_UIDS};
 use crate::generator::{TaskGenerator, VersionMode};
 use crate::harness::shard_oracle::{assert_equal_state, split_into_batches};
-use crate::harness::{Task, TestEngine};
+use crate::harness::{Task, TestEngine, list_documents};
 
 const TASK_COUNT: usize = 200;
 const DEFAULT_SEED_COUNT: u64 = 40;
@@ -92,7 +92,16 @@ impl Simulation {
             let code = outcome.error.as_ref().map(|error| format!("{:?}", error.code));
             *self.error_counts.entry(code.unwrap_or_default()).or_default() += 1;
         }
+        self.assert_shard_bytes(&decision);
         self.log.push((batch, context, decision));
+    }
+
+    fn assert_shard_bytes(&self, decision: &BatchDecision) {
+        for (&shard, &size_bytes) in &decision.shard_bytes {
+            let version = self.shards.engines[shard as usize].get_version().unwrap();
+            let documents = version.indexes.values().flat_map(|index| list_documents(index));
+            assert_eq!(documents.map(|document| document.len() as u64).sum::<u64>(), size_bytes);
+        }
     }
 
     fn generate_split(&mut self) -> ShardSplit {
@@ -130,6 +139,7 @@ impl Simulation {
             let expected = is_changed.then(|| index.get_placement().cloned());
             assert_eq!(decision.placements.get(uid).cloned(), expected);
         }
+        self.assert_shard_bytes(&decision);
         self.reference.engine.apply_batch(&batch).unwrap();
         (0..self.shards.engines.len()).for_each(|shard| self.commit_checkpoint(shard));
         self.split_log_length = self.log.len();
