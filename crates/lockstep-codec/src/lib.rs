@@ -15,4 +15,6 @@ pub mod parallel;
 pub mod postings;
 pub mod row_kernels;
 pub mod sorted_arrays;
+pub mod sorting;
 pub mod stored_bitmap;
+pub mod tokens;

@@ -92,23 +92,41 @@ pub fn mark_set_bits(
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::mark_set_bits((words, first_ordinal), ordinals, marks, mark) };
     }
-    mark_bits_portably((words, first_ordinal), ordinals, marks, mark);
+    test_bits_portably((words, first_ordinal), ordinals, |index, is_set| {
+        marks[index] = std::hint::select_unpredictable(is_set, mark, marks[index]);
+    });
 }
 
-fn mark_bits_portably(
+/// Returns a mask with bit `n` set if the bit `ordinals[n]` of `words` is.
+pub fn gather_bits(words: &[u64], ordinals: &[u32]) -> Vec<u64> {
+    let mut mask = vec![0; ordinals.len().div_ceil(64)];
+    #[cfg(target_arch = "x86_64")]
+    if crate::lanes::is_available() {
+        // SAFETY: the processor has the features that the function enables.
+        unsafe { avx512::gather_bits(words, ordinals, &mut mask) };
+        return mask;
+    }
+    test_bits_portably((words, 0), ordinals, |index, is_set| {
+        mask[index / 64] |= u64::from(is_set) << (index % 64);
+    });
+    mask
+}
+
+/// Calls `visit` with the index of each of `ordinals`, and whether its bit is set.
+#[inline(always)]
+fn test_bits_portably(
     (words, first_ordinal): (&[impl BitsetWord], u32),
     ordinals: &[u32],
-    marks: &mut [u32],
-    mark: u32,
+    mut visit: impl FnMut(usize, bool),
 ) {
     let prefetch =
         |ordinal: &u32| prefetch_line(words, ordinal.wrapping_sub(first_ordinal) as usize / 64);
     ordinals.iter().take(PREFETCH_DISTANCE).for_each(prefetch);
-    for (index, (element, &ordinal)) in marks.iter_mut().zip(ordinals).enumerate() {
+    for (index, &ordinal) in ordinals.iter().enumerate() {
         ordinals.get(index + PREFETCH_DISTANCE).inspect(|later| prefetch(later));
         let ordinal = ordinal.wrapping_sub(first_ordinal);
         let word = words.get(ordinal as usize / 64).map_or(0, |word| word.get_bits());
-        *element = std::hint::select_unpredictable(word >> (ordinal % 64) & 1 != 0, mark, *element);
+        visit(index, word >> (ordinal % 64) & 1 != 0);
     }
 }
 
@@ -184,10 +202,28 @@ mod avx512 {
 
     #[target_feature(enable = "avx512f")]
     pub fn mark_set_bits(
-        (words, first_ordinal): (&[impl BitsetWord], u32),
+        bitset: (&[impl BitsetWord], u32),
         ordinals: &[u32],
         marks: &mut [u32],
         mark: u32,
+    ) {
+        test_bits(bitset, ordinals, |start, is_set| store_marks(marks, start, is_set, mark));
+    }
+
+    #[target_feature(enable = "avx512f")]
+    pub fn gather_bits(words: &[u64], ordinals: &[u32], mask: &mut [u64]) {
+        test_bits((words, 0), ordinals, |start, is_set| {
+            mask[start / 64] |= u64::from(is_set) << (start % 64);
+        });
+    }
+
+    /// Calls `visit` with the index of each vector of `ordinals`, and the lanes whose bits are set.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn test_bits(
+        (words, first_ordinal): (&[impl BitsetWord], u32),
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, u16),
     ) {
         let half_count = splat((words.len() * 2).min(i32::MAX as usize) as u32);
         let (Some(first), Some(last)) = (ordinals.first(), ordinals.last()) else { return };
@@ -221,7 +257,7 @@ mod avx512 {
                 )
             };
             let is_set = _mm512_test_epi32_mask(_mm512_rorv_epi32(halves, vector), splat(1));
-            store_marks(marks, start, is_set, mark);
+            visit(start, is_set);
         }
     }
 }
@@ -245,7 +281,12 @@ mod tests {
             let (mut selected, mut portable) = (vec![0; length], vec![0; length]);
             let ordinals = values.iter().map(|value| value + 64).collect_vec();
             mark_set_bits((&words.map(u64::to_le_bytes), 64), &ordinals, &mut selected, 7);
-            mark_bits_portably((&words, 64), &ordinals, &mut portable, 7);
+            test_bits_portably((&words, 64), &ordinals, |index, is_set| {
+                portable[index] = 7 * u32::from(is_set)
+            });
+            let mask = gather_bits(&words, &values);
+            let get_mark = |index| marks.get(index as usize).is_some_and(|&mark| mark != 0);
+            assert!((0..128).all(|index| contains_bit(&mask, index) == get_mark(index)));
             assert_eq!((&selected, &portable), (&marks, &marks));
 
             for is_marked in [false, true] {

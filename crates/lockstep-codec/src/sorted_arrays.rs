@@ -139,6 +139,7 @@ mod avx512 {
 
     use super::get_padded;
     use crate::lanes::{load_lanes, splat, store_marks};
+    use crate::sorting::avx512::sort_bitonic;
 
     /// The 16 values from `start` on, with `u32::MAX` beyond the end.
     #[inline]
@@ -170,24 +171,6 @@ mod avx512 {
             value_start += usize::from(is_done) * 16;
             member_start += usize::from(!is_done) * 32;
         }
-    }
-
-    /// Sorts lanes that first ascend and then descend, or the reverse.
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    fn sort_bitonic(mut vector: __m512i, is_descending: bool) -> __m512i {
-        for upper_lanes in [0xFF00, 0xF0F0, 0xCCCC, 0xAAAA] {
-            let partners = match upper_lanes {
-                0xFF00 => _mm512_shuffle_i32x4::<0b0100_1110>(vector, vector),
-                0xF0F0 => _mm512_shuffle_i32x4::<0b1011_0001>(vector, vector),
-                0xCCCC => _mm512_shuffle_epi32::<0b0100_1110>(vector),
-                _ => _mm512_shuffle_epi32::<0b1011_0001>(vector),
-            };
-            let mask = if is_descending { !upper_lanes } else { upper_lanes };
-            vector =
-                _mm512_mask_max_epu32(_mm512_min_epu32(vector, partners), mask, vector, partners);
-        }
-        vector
     }
 
     /// Each step merges the next 16 values of one array with the 16 largest so far.

@@ -37,8 +37,24 @@ pub fn is_code_character(character: char) -> bool {
 
 /// Returns the code of the normalized `pieces`, and whether it is truncated.
 pub fn create_code<'a>(pieces: impl Iterator<Item = &'a str>) -> (CompactString, bool) {
-    let mut characters = pieces.flat_map(str::chars).filter(|&it| is_code_character(it));
-    (characters.by_ref().take(MAX_CODE_CHARACTERS).collect(), characters.next().is_some())
+    let (mut code, mut character_count) = (CompactString::default(), 0);
+    for piece in pieces {
+        if character_count + piece.len() <= MAX_CODE_CHARACTERS
+            && piece.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        {
+            code.push_str(piece);
+            character_count += piece.len();
+            continue;
+        }
+        for character in piece.chars().filter(|&it| is_code_character(it)) {
+            if character_count == MAX_CODE_CHARACTERS {
+                return (code, true);
+            }
+            code.push(character);
+            character_count += 1;
+        }
+    }
+    (code, false)
 }
 
 /// Removes the leading zeros of each run of digits in `code`. A run of only zeros becomes `0`.
@@ -68,8 +84,10 @@ impl WholeCodeTerm {
     pub fn new(code: &str, spelling: &str) -> Self {
         let (mut term, mut spelling) = (canonicalize_code(code), CompactString::new(spelling));
         spelling.make_ascii_lowercase();
-        term.extend([CODE_END, char::from(b'0' + (code.len() - term.len()) as u8)]);
-        term.extend(encode_hash(XxHash3_64::oneshot(spelling.as_bytes()), Self::HASH_LENGTH));
+        let mut end = [CODE_END as u8, b'0' + (code.len() - term.len()) as u8, 0, 0];
+        let hash = encode_hash(XxHash3_64::oneshot(spelling.as_bytes()), Self::HASH_LENGTH);
+        end[2..].iter_mut().zip(hash).for_each(|(byte, character)| *byte = character as u8);
+        term.push_str(str::from_utf8(&end).expect("a code has at most 47 leading zeros"));
         Self(term)
     }
 

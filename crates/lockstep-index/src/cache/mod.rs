@@ -44,6 +44,11 @@ pub(crate) fn evict_all_entries() {
     PROCESS_POOL.evict_all_entries();
 }
 
+/// Rises whenever [`evict_all_entries`] starts. A cache outside the pool has it in its keys.
+pub(crate) fn get_generation() -> u32 {
+    PROCESS_POOL.get_generation()
+}
+
 /// Keys and values that threads can share.
 pub(crate) trait Shareable: Send + Sync + 'static {}
 

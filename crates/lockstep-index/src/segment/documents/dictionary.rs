@@ -12,14 +12,10 @@ use parking_lot::Mutex;
 
 use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
 use lockstep_codec::encoding::prefetch_line;
+use lockstep_codec::tokens::{decode_tokens, visit_codes};
 
 /// Texts that are compressed at a time, so that their cache misses overlap.
 const LANE_COUNT: usize = 8;
-
-/// Codes whose text is reserved at a time. A multiple of 8, so that they fill whole bytes.
-const CODE_BATCH_LENGTH: usize = 1024;
-/// An 8-byte read at any bit offset holds this many codes.
-const CODES_PER_WINDOW: usize = 56 / MAX_CODE_BITS as usize;
 
 /// The part of a training sample in which the tokens are counted.
 const COUNTED_SAMPLE_BYTES: usize = 1 << 20;
@@ -266,39 +262,13 @@ impl Dictionary {
 
     /// Calls `visit` with each of the codes in `bytes`.
     #[inline(always)]
-    fn visit_codes(&self, bytes: &[u8], mut visit: impl FnMut(u16)) {
-        let (code_bits, mask) = (self.code_bits, (1 << self.code_bits) - 1);
-        let mut bit = 0;
-        while let Some(chunk) = bytes[bit / 8..].first_chunk() {
-            let mut window = u64::from_le_bytes(*chunk) >> (bit % 8);
-            for _ in 0..CODES_PER_WINDOW {
-                visit(window as u16 & mask);
-                window >>= code_bits;
-            }
-            bit += CODES_PER_WINDOW * code_bits;
-        }
-        let rest = bytes[bit / 8..].iter().rfold(0, |rest, &byte| rest << 8 | u64::from(byte));
-        let mut window = rest >> (bit % 8);
-        while bit + code_bits <= bytes.len() * 8 {
-            visit(window as u16 & mask);
-            (window, bit) = (window >> code_bits, bit + code_bits);
-        }
+    fn visit_codes(&self, bytes: &[u8], visit: impl FnMut(u16)) {
+        visit_codes(bytes, self.code_bits, visit);
     }
 
     /// Appends the text whose compressed form is `bytes` to `output`.
     pub fn decompress_text(&self, bytes: &[u8], output: &mut Vec<u8>) {
-        let tokens = &self.tokens[..];
-        for batch in bytes.chunks(CODE_BATCH_LENGTH / 8 * self.code_bits) {
-            output.reserve(CODE_BATCH_LENGTH.min(batch.len()) * MAX_TOKEN_BYTES);
-            let (text, mut length) = (output.spare_capacity_mut(), 0);
-            self.visit_codes(batch, |code| {
-                let token = &tokens[usize::from(code)];
-                text[length..length + MAX_TOKEN_BYTES].write_copy_of_slice(token);
-                length += usize::from(token[MAX_TOKEN_BYTES - 1]).min(MAX_TOKEN_BYTES);
-            });
-            // SAFETY: `length` has advanced by at most the bytes that were written for each token.
-            unsafe { output.set_len(output.len() + length) };
-        }
+        decode_tokens(&self.tokens, self.code_bits, bytes, output);
     }
 
     /// Starts loading the tokens of the compressed text `bytes`, which need not be valid.

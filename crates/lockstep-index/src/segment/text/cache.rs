@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwapOption;
 
 use super::typos::TypoKey;
-use super::{Occurrence, TermRange};
+use super::{Occurrence, TermRange, UnsplitWords};
 use crate::analysis::AttributeRole;
 use crate::cache::SectionCache;
 
@@ -20,16 +20,18 @@ pub(super) struct Caches {
     pub roles: ArcSwapOption<(blake3::Hash, Arc<[AttributeRole]>)>,
     pub typo_matches: SectionCache<TypoKey, [(TermRange, u8)]>,
     pub phrase_occurrences: SectionCache<Vec<(TermRange, u32)>, [Occurrence]>,
+    pub unsplit_words: UnsplitWords,
 }
 
 impl Caches {
-    pub fn new() -> Self {
+    pub fn new(document_count: u32) -> Self {
         static NEXT_SECTION_ID: AtomicU64 = AtomicU64::new(0);
         Self {
             section_id: NEXT_SECTION_ID.fetch_add(1, Ordering::Relaxed),
             roles: ArcSwapOption::empty(),
             typo_matches: SectionCache::default(),
             phrase_occurrences: SectionCache::default(),
+            unsplit_words: UnsplitWords::new(document_count),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::phrases::find_phrase;
-use super::{Occurrence, TermRange, TextReader, TypoAutomaton, sort_by_ordinal};
+use super::{Occurrence, TermRange, TextReader, TypoAutomaton, UnsplitWords, sort_by_ordinal};
 use crate::Settings;
 use crate::analysis::AttributeRole;
 
@@ -28,6 +28,11 @@ impl TextReader {
         let roles = Arc::<[_]>::from_iter(roles);
         self.caches.roles.store(Some(Arc::new((settings_hash, roles.clone()))));
         roles
+    }
+
+    #[inline]
+    pub fn get_unsplit_words(&self) -> &UnsplitWords {
+        &self.caches.unsplit_words
     }
 
     /// Unique in the process.

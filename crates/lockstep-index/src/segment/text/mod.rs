@@ -46,6 +46,7 @@ mod tests;
 mod title_lengths;
 mod typo_search;
 mod typos;
+mod unsplit_words;
 mod word_filter;
 
 pub use builder::{TextBuilder, ValueTerm};
@@ -62,3 +63,4 @@ pub use reader::TextReader;
 pub use runs::{TextRun, write_text};
 pub use term_range::TermRange;
 pub use typos::TypoAutomaton;
+pub use unsplit_words::{UnsplitWords, WordHash};

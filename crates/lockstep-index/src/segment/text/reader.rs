@@ -41,12 +41,12 @@ impl TextReader {
         }
         Ok(Self {
             bytes,
+            caches: Caches::new(footer.tables.document_count),
             inline_format: footer.tables.get_inline_format(),
             tables: footer.tables,
             shards: footer.shards.iter().map(OpenShard::new).collect(),
             title_lengths: footer.title_lengths,
             shard_indexes,
-            caches: Caches::new(),
         })
     }
 

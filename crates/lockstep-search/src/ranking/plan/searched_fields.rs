@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 use lockstep_index::analysis::{CodePattern, Namespace, has_other_spellings};
-use lockstep_index::text::{TermKey, TermRange, TypoAutomaton, find_all_terms, find_code_terms};
+use lockstep_index::text::{
+    TermKey, TermRange, TypoAutomaton, WordHash, find_all_terms, find_code_terms,
+};
 use smallvec::SmallVec;
 
 use super::source_builder::{SourceBuilder, add_scalars};
@@ -24,7 +26,7 @@ pub(super) fn expand_in_searched_fields(
     let respelled_terms = SmallVec::<[_; 4]>::from_iter(respelled_terms);
     let mut respelled_keys = respelled_terms.iter().map(|term| create_key(term));
     let mut keys = Vec::with_capacity(alternatives.len() + 8);
-    let mut patterns = SmallVec::<[_; 4]>::new();
+    let (mut patterns, mut split_words) = (SmallVec::<[_; 4]>::new(), SmallVec::<[_; 8]>::new());
     for (index, alternative) in alternatives.iter().enumerate() {
         match &alternative.pattern {
             Pattern::Term { namespace, text, is_prefix } => {
@@ -39,7 +41,12 @@ pub(super) fn expand_in_searched_fields(
                     keys.extend(respelled_keys.by_ref().take(has_other_spellings(word).into()));
                 }
             }
-            Pattern::Split(_) | Pattern::Typos { .. } => {}
+            Pattern::Split(word) => {
+                let hash = WordHash::new(word);
+                sets.iter().for_each(|set| set.view.text().get_unsplit_words().prefetch_word(hash));
+                split_words.push((index, &**word, hash));
+            }
+            Pattern::Typos { .. } => {}
         }
     }
     let lookups = sets.iter().flat_map(|set| keys.iter().map(|key| (set.view.text(), key)));
@@ -49,7 +56,7 @@ pub(super) fn expand_in_searched_fields(
         patterns.iter().map(move |&(index, namespace, it)| ((number, index), reader, namespace, it))
     });
     let mut codes = find_code_terms(code_lookups).into_iter().peekable();
-    let mut splits = find_splits(alternatives, sets).into_iter().peekable();
+    let mut splits = find_splits(&split_words, sets).into_iter().peekable();
 
     let automata = alternatives.iter().filter_map(|alternative| match &alternative.pattern {
         Pattern::Typos { word, is_prefix, typo_count } => {
@@ -62,6 +69,7 @@ pub(super) fn expand_in_searched_fields(
     let (mut occurrences, mut words) = (Vec::new(), Vec::new());
     for (number, set) in sets.iter_mut().enumerate() {
         let (reader, mut automata) = (set.view.text(), automata.iter());
+        let mut split_words = split_words.iter();
         added.clear();
         for (index, alternative) in alternatives.iter().enumerate() {
             match &alternative.pattern {
@@ -97,6 +105,10 @@ pub(super) fn expand_in_searched_fields(
                     {
                         reader.append_phrase_occurrences(&words, &mut occurrences);
                     }
+                    if let Some(&(.., hash)) = split_words.next().filter(|_| occurrences.is_empty())
+                    {
+                        reader.get_unsplit_words().insert(hash);
+                    }
                 }
                 Pattern::Typos { typo_count, .. } => {
                     let Some(Some(automaton)) = automata.next() else { continue };
@@ -120,12 +132,14 @@ fn create_key(word: &str) -> TermKey<'_> {
 /// The index of a segment and of an alternative, and two words of that segment that form its word.
 type Split = ((usize, usize), [(TermRange, u32); 2]);
 
-/// Each walk of a dictionary follows the path that the lookup of the whole word has loaded.
-fn find_splits(alternatives: &[Alternative], sets: &[SourceSet<'_>]) -> Vec<Split> {
+/// Each of `words` has the index of its alternative. Each walk of a dictionary follows the path that the
+/// lookup of the whole word has loaded.
+fn find_splits(words: &[(usize, &str, WordHash)], sets: &[SourceSet<'_>]) -> Vec<Split> {
     let mut candidates = SmallVec::<[_; 24]>::new();
     for (number, reader) in sets.iter().map(|set| set.view.text()).enumerate() {
-        for (index, alternative) in alternatives.iter().enumerate() {
-            let Pattern::Split(word) = &alternative.pattern else { continue };
+        for &(index, word, _) in
+            words.iter().filter(|it| !reader.get_unsplit_words().contains(it.2))
+        {
             reader.visit_prefix_words(word, |first, length| {
                 if length.max(word.len() - length) >= MIN_SPLIT_PART_BYTES {
                     candidates.push(((number, index), first, create_key(&word[length..])));

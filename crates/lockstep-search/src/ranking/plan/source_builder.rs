@@ -1,25 +1,25 @@
 //! Turns the postings of an alternative into sources.
 
+use lockstep_codec::marks::remove_repeats;
 use lockstep_codec::postings::PostingList;
 use lockstep_index::analysis::AttributeRole;
-use lockstep_index::text::{
-    ANY_FIELD, ANY_TITLE, Occurrence, TermRange, is_union_field, radix_sort_by_key,
-};
+use lockstep_index::text::{ANY_FIELD, ANY_TITLE, Occurrence, TermRange, is_union_field};
 
 use super::sources::{Postings, Source, SourceSet, Zone};
-use crate::query::{Alternative, Scope, iterate_terms};
+use crate::query::{Alternative, Scope};
+use crate::ranking::scan::union::sort_ordinals;
 
-/// A *key* is an ordinal, and in this many bits below it the index of its zone.
-const ZONE_BITS: u32 = 6;
-const ZONE_COUNT: usize = 1 << ZONE_BITS;
+/// A *key* is an ordinal of this many bits, and above it the index of its zone.
+const ORDINAL_BITS: u32 = 26;
+const ZONE_COUNT: usize = 1 << (u32::BITS - ORDINAL_BITS);
 /// Title lengths are their own zone indexes, and the other zones follow.
 const FIRST_RANK_ZONE: u8 = 16;
 /// The zone index of a field in which the alternative does not match.
 const NO_ZONE: u8 = ZONE_COUNT as u8 - 1;
 const UNKNOWN_ZONE: u8 = 0;
 
-/// Up to this many keys are sorted by comparison.
-const MAX_COMPARED_KEY_COUNT: usize = 96;
+/// The keys of most alternatives fit this capacity.
+const EXPECTED_KEY_COUNT: usize = 256;
 /// The frequent words of a short query have about this many sources in a large segment.
 const EXPECTED_SOURCE_COUNT: usize = 48;
 
@@ -153,7 +153,7 @@ impl<'a> SourceBuilder<'a> {
         if self.keys.is_empty() && occurrences.len() > 0 {
             self.zone_indexes.clear();
             self.zone_indexes.resize(roles.len(), UNKNOWN_ZONE);
-            self.keys.reserve(MAX_COMPARED_KEY_COUNT);
+            self.keys.reserve(EXPECTED_KEY_COUNT);
         }
         let zone_indexes = &mut self.zone_indexes[..];
         self.keys.extend(occurrences.map(|Occurrence { ordinal, field, .. }| {
@@ -161,7 +161,7 @@ impl<'a> SourceBuilder<'a> {
             if *index == UNKNOWN_ZONE {
                 *index = find_zone_index(roles[field as usize], scope);
             }
-            ordinal << ZONE_BITS | u32::from(*index)
+            u32::from(*index) << ORDINAL_BITS | ordinal
         }));
     }
 
@@ -172,66 +172,32 @@ impl<'a> SourceBuilder<'a> {
             return;
         }
         assert!(
-            set.view.document_count() <= 1 << (u32::BITS - ZONE_BITS),
+            set.view.document_count() <= 1 << ORDINAL_BITS,
             "a segment has at most 2^26 documents"
         );
-        let get_zone = |key: u32| key as usize % ZONE_COUNT;
-        let mut zones = keys.iter().fold(0u64, |zones, &key| zones | 1 << get_zone(key));
-        if zones >> NO_ZONE != 0 {
-            keys.retain(|&key| get_zone(key) != usize::from(NO_ZONE));
-            zones ^= 1 << NO_ZONE;
+        let get_zone = |key: u32| (key >> ORDINAL_BITS) as u8;
+        sort_ordinals(keys);
+        keys.truncate(keys.partition_point(|&key| get_zone(key) != NO_ZONE));
+        remove_repeats(keys);
+        let Some((&first, &last)) = keys.first().zip(keys.last()) else { return };
+        let (is_one_zone, first_index) = (get_zone(first) == get_zone(last), set.ordinals.len());
+        set.ordinals.reserve((keys.len() * 2).max(2 * EXPECTED_KEY_COUNT));
+        set.ordinals.extend(keys.iter().map(|key| key % (1 << ORDINAL_BITS)));
+        let mut start = 0;
+        while let Some(zone) = keys.get(start).copied().map(get_zone) {
+            let end = start + keys[start..].partition_point(|&key| get_zone(key) == zone);
+            let postings = Postings::Decoded(first_index + start..first_index + end);
+            push_source(set, alternative, postings, (Some(decode_zone(zone)), is_one_zone));
+            start = end;
         }
-        if keys.len() <= MAX_COMPARED_KEY_COUNT {
-            keys.sort_unstable();
-        } else {
-            radix_sort_by_key(keys, |key| key >> ZONE_BITS);
-        }
-        let is_one_zone = zones.count_ones() <= 1;
-        set.ordinals.reserve((keys.len() * 2).max(MAX_COMPARED_KEY_COUNT));
-        if !is_one_zone {
-            let (mut counts, mut ends) = ([0u32; ZONE_COUNT], [0u32; ZONE_COUNT]);
-            keys.iter().for_each(|&key| counts[get_zone(key)] += 1);
-            let mut end = set.ordinals.len() as u32;
-            for zone in iterate_terms(zones) {
-                (ends[zone], end) = (end, end + counts[zone]);
-            }
-            set.ordinals.resize(end as usize, 0);
-            for &key in keys.iter() {
-                let end = &mut ends[get_zone(key)];
-                set.ordinals[*end as usize] = key >> ZONE_BITS;
-                *end += 1;
-            }
-            for zone in iterate_terms(zones) {
-                let start = (ends[zone] - counts[zone]) as usize;
-                let length = compact_distinct(&mut set.ordinals[start..ends[zone] as usize]);
-                let postings = Postings::Decoded(start..start + length);
-                push_source(set, alternative, postings, (Some(decode_zone(zone as u8)), false));
-            }
-        }
-        let is_matched = alternative.coverage.terms != 0 || alternative.coverage.is_negated;
-        if zones != 0 && (is_one_zone || is_matched) {
-            let start = set.ordinals.len();
-            set.ordinals.extend(keys.iter().map(|key| key >> ZONE_BITS));
-            let end = start + compact_distinct(&mut set.ordinals[start..]);
-            let zone = is_one_zone.then(|| decode_zone(zones.trailing_zeros() as u8));
-            push_source(set, alternative, Postings::Decoded(start..end), (zone, true));
+        if !is_one_zone && (alternative.coverage.terms != 0 || alternative.coverage.is_negated) {
+            set.ordinals[first_index..].clone_into(keys);
+            sort_ordinals(keys);
+            remove_repeats(keys);
+            let indexes = set.ordinals.len()..set.ordinals.len() + keys.len();
+            set.ordinals.extend_from_slice(keys);
+            push_source(set, alternative, Postings::Decoded(indexes), (None, true));
         }
         keys.clear();
     }
-}
-
-/// Moves the distinct values of the ascending `ordinals` to the front, and returns their number.
-fn compact_distinct(ordinals: &mut [u32]) -> usize {
-    // Repeats are rare, and this test is vectorized.
-    let pairs = ordinals.iter().zip(&ordinals[1..]);
-    if !pairs.fold(false, |has_repeat, (left, right)| has_repeat | (left == right)) {
-        return ordinals.len();
-    }
-    let (mut length, mut previous) = (0, u32::MAX);
-    for index in 0..ordinals.len() {
-        let ordinal = ordinals[index];
-        ordinals[length] = ordinal;
-        length += usize::from(std::mem::replace(&mut previous, ordinal) != ordinal);
-    }
-    length
 }

@@ -5,19 +5,23 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use lockstep_codec::marks::remove_repeats;
 use lockstep_codec::postings::PostingList;
 use lockstep_index::SegmentView;
 use lockstep_index::analysis::AttributeRole;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::ANY_TITLE;
+use smallvec::SmallVec;
 
 use super::nested_scalars::NestedScalarFilter;
 use crate::query::{Alternative, Coverage, MatchKind, iterate_terms};
-use crate::ranking::scan::union::{Run, Scratch, Union};
+use crate::ranking::scan::union::{Run, Scratch, Union, sort_ordinals};
 
 /// If a term has at least this many sources of at most this many documents, they become one array.
 const MIN_MERGED_SOURCE_COUNT: usize = 3;
 const MAX_MERGED_SOURCE_LENGTH: u32 = 256;
+/// Decoding and sorting write up to this many elements beyond the documents.
+const MERGE_PADDING: usize = 64;
 
 /// The part of an attribute's role that decides the cost of a match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +53,14 @@ pub(crate) struct Source<'a> {
     pub is_matched: bool,
 }
 
+/// The documents that have one term.
+pub(crate) struct TermSources {
+    /// Into [`SourceSet::sources`].
+    indexes: SmallVec<[u32; 8]>,
+    /// The documents of the term's other sources, which are short.
+    merged: Vec<u32>,
+}
+
 pub(crate) struct SourceSet<'a> {
     pub view: &'a SegmentView,
     /// By field. `is_searched` also reflects the request.
@@ -62,8 +74,8 @@ pub(crate) struct SourceSet<'a> {
     pub sources: Vec<Source<'a>>,
     pub ordinals: Vec<u32>,
     pub scalars: Vec<ScalarMatch<'a>>,
-    /// For each term, the documents of its short sources. It is empty until all sources are added.
-    pub merged_sources: Vec<OnceCell<Vec<u32>>>,
+    /// By term. It is empty until all sources are added.
+    pub merged_sources: Vec<OnceCell<TermSources>>,
     prefetched_count: usize,
 }
 
@@ -182,35 +194,41 @@ impl<'a> SourceSet<'a> {
     pub fn collect_term(&self, term: usize) -> Union<'_> {
         let has_term =
             |source: &Source<'_>| source.is_matched && source.coverage.terms >> term & 1 != 0;
-        let is_short = |source: &Source<'_>| {
-            has_term(source) && source.document_count <= MAX_MERGED_SOURCE_LENGTH
-        };
-        let Some(merged) = self.merged_sources.get(term).filter(|merged| {
-            merged.get().is_some()
-                || self.sources.iter().filter(|source| is_short(source)).count()
-                    >= MIN_MERGED_SOURCE_COUNT
-        }) else {
-            return self.collect_union(has_term);
-        };
-        let merged = merged.get_or_init(|| {
-            let mut ordinals = Vec::new();
-            let range = 0..self.view.document_count();
-            self.collect_union(is_short).read_range(range, &mut ordinals, &mut Scratch::default());
-            ordinals
+        let Some(cell) = self.merged_sources.get(term) else { return self.collect_union(has_term) };
+        let TermSources { indexes, merged } = cell.get_or_init(|| {
+            let sources = (0..).zip(&self.sources).filter(|(_, source)| has_term(source));
+            self.merge_short_sources(sources.map(|(index, _)| index).collect())
         });
-        let long = self.sources.iter().filter(|source| has_term(source) && !is_short(source));
-        long.map(|source| self.get_run(source)).chain([Run::Array(merged)]).collect()
+        let runs = indexes.iter().map(|&index| self.get_run(&self.sources[index as usize]));
+        runs.chain([Run::Array(merged)]).collect()
+    }
+
+    fn merge_short_sources(&self, mut indexes: SmallVec<[u32; 8]>) -> TermSources {
+        let get_source = |index: &u32| &self.sources[*index as usize];
+        let is_short = |index: &u32| get_source(index).document_count <= MAX_MERGED_SOURCE_LENGTH;
+        let (short, mut merged) = (indexes.iter().filter(|it| is_short(it)), Vec::new());
+        if short.clone().count() >= MIN_MERGED_SOURCE_COUNT {
+            let count: u32 = short.clone().map(|it| get_source(it).document_count).sum();
+            merged.reserve(count as usize + MERGE_PADDING);
+            for source in short.map(get_source) {
+                self.get_run(source).append_ordinals(0..self.view.document_count(), &mut merged);
+            }
+            sort_ordinals(&mut merged);
+            remove_repeats(&mut merged);
+            indexes.retain(|index| !is_short(index));
+        }
+        TermSources { indexes, merged }
     }
 
     /// A superset of the documents of `sources`, in which bitmaps replace the title lists that they cover.
     pub fn cover_sources(&self, sources: impl Iterator<Item = u32>) -> Union<'_> {
-        let (mut runs, mut replaced) = (Vec::new(), Vec::new());
+        let (mut runs, mut replaced) = (SmallVec::<[_; 16]>::new(), SmallVec::<[_; 4]>::new());
         for source in sources.map(|index| &self.sources[index as usize]) {
             let is_title = source.zone.is_some_and(|zone| zone.title_length > 0);
             match source.postings {
-                Postings::List(list) if is_title && list.label.is_title_covered => {
-                    replaced.push((source.kind, source.coverage))
-                }
+                Postings::List(list) if is_title && list.label.is_title_covered => replaced.extend(
+                    Some((source.kind, source.coverage)).filter(|it| replaced.last() != Some(it)),
+                ),
                 _ => runs.push(self.get_run(source)),
             }
         }

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use lockstep_codec::bitsets::{append_set_bits, count_clear_bits, intersect_bitsets};
 use lockstep_codec::marks::{charge_unmarked, count_marked, remove_repeats};
+use smallvec::{SmallVec, smallvec};
 
 use super::filter::DocumentFilter;
 use super::union::{ScanBuffers, Scratch, Union, merge_halves};
@@ -77,7 +78,7 @@ struct Probe {
 struct Pass {
     driver: usize,
     /// The required ones come first.
-    probes: Vec<Probe>,
+    probes: SmallVec<[Probe; 4]>,
     slack: u64,
 }
 
@@ -89,7 +90,7 @@ pub(crate) struct MatchScan<'s> {
     negated: Union<'s>,
     filter: DocumentFilter<'s>,
     /// Empty if bitsets count the missing unions.
-    passes: Vec<Pass>,
+    passes: SmallVec<[Pass; 2]>,
     /// An upper bound on the number of documents that a scan of the whole segment tests.
     pub driver_count: u64,
     /// In nanoseconds, for the whole segment.
@@ -127,8 +128,8 @@ impl<'s> MatchScan<'s> {
                 (0..unions.len()).filter(|index| *index != driver && !skipped.contains(index));
             Pass { driver, probes: probed.map(create_probe).collect(), slack }
         };
-        let mut passes = match has_required_driver {
-            true => vec![create_pass(0, 0..0)],
+        let mut passes: SmallVec<[Pass; 2]> = match has_required_driver {
+            true => smallvec![create_pass(0, 0..0)],
             false => (required_count..=required_count + slack)
                 .map(|driver| create_pass(driver, required_count..driver))
                 .collect(),
@@ -144,7 +145,7 @@ impl<'s> MatchScan<'s> {
                 .map(|it| it.estimate_bitset_cost(segment_length) + counter_cost)
                 .sum();
             if bitset_cost < cost {
-                (cost, passes) = (bitset_cost, Vec::new());
+                (cost, passes) = (bitset_cost, SmallVec::new());
             }
         }
         let is_empty = driver_count == 0 || filter.document_count == 0;

@@ -9,6 +9,7 @@ use lockstep_codec::bitsets::set_bits;
 use lockstep_codec::marks::{mark_set_bits, remove_repeats, retain_marked};
 use lockstep_codec::postings::PostingList;
 use lockstep_codec::sorted_arrays::{mark_members, merge_sorted};
+use lockstep_codec::sorting::try_sort_with_vectors;
 use lockstep_codec::stored_bitmap::StoredBitmap;
 use lockstep_index::scalars::ScalarMatch;
 use lockstep_index::text::radix_sort_by_key;
@@ -219,7 +220,7 @@ impl<'s> Union<'s> {
         output.clear();
         if !short.is_empty() {
             short.iter().for_each(|run| run.append_ordinals(range.clone(), output));
-            radix_sort_by_key(output, |ordinal| ordinal - range.start);
+            sort_ordinals(output);
         }
         for run in long.iter().rev() {
             let start = output.len();
@@ -301,6 +302,13 @@ impl<'s> Union<'s> {
                 }
             }
         }
+    }
+}
+
+#[inline]
+pub(crate) fn sort_ordinals(ordinals: &mut Vec<u32>) {
+    if !try_sort_with_vectors(ordinals) {
+        radix_sort_by_key(ordinals, |&ordinal| ordinal);
     }
 }
 

@@ -8,7 +8,7 @@ use lockstep_codec::marks::count_marked;
 use super::criteria::{Criteria, Level, Titles};
 use super::rules::{Cost, NO_TITLE};
 use crate::query::iterate_terms as iterate_bits;
-use crate::ranking::scan::union::{Run, Scratch};
+use crate::ranking::scan::union::{Run, Scratch, sort_ordinals};
 
 /// Bit `n` stands for document `n` of a batch.
 type BatchMask = u64;
@@ -47,19 +47,17 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn load_candidates(&mut self, candidates: &[Candidate]) {
-        self.costs.clear();
-        self.costs.extend(
-            candidates
-                .iter()
-                .map(|&(bound, it)| (u64::from(it) << 4) | (bound & Cost::from(NO_TITLE))),
-        );
-        self.costs.sort_unstable();
+        let create_key =
+            |&(bound, ordinal): &Candidate| ordinal << 4 | bound as u32 & u32::from(NO_TITLE);
         self.ordinals.clear();
+        self.ordinals.extend(candidates.iter().map(create_key));
+        sort_ordinals(&mut self.ordinals);
+        self.costs.clear();
+        self.costs.extend(self.ordinals.iter().map(|&key| Cost::from(key as u8 & NO_TITLE)));
+        self.ordinals.iter_mut().for_each(|key| *key >>= 4);
         self.length_masks.fill(0);
-        for (position, key) in self.costs.iter_mut().enumerate() {
-            self.ordinals.push((*key >> 4) as u32);
-            *key &= Cost::from(NO_TITLE);
-            self.length_masks[*key as usize] |= 1 << position;
+        for (position, &title_length) in self.costs.iter().enumerate() {
+            self.length_masks[title_length as usize] |= 1 << position;
         }
         self.competitive = BatchMask::MAX >> (MAX_BATCH_LENGTH - candidates.len());
         self.length_masks[0] = self.competitive;

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TextRule};
 use crate::query::{MAX_TERM_COUNT, iterate_terms};
@@ -39,7 +40,7 @@ impl Titles {
 }
 
 /// A source of a level.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub(crate) struct Member {
     criterion: u8,
     cost: Cost,
@@ -47,6 +48,17 @@ pub(crate) struct Member {
     pub title_length: u8,
     pub source: u32,
     pub document_count: u32,
+}
+
+impl Member {
+    /// One integer compares without a branch.
+    #[inline]
+    fn get_sort_key(&self) -> u128 {
+        let Self { criterion, cost, title_length, source, .. } = *self;
+        (u128::from(criterion) << 64 | u128::from(cost)) << 40
+            | u128::from(title_length) << 32
+            | u128::from(source)
+    }
 }
 
 #[derive(Clone)]
@@ -114,7 +126,7 @@ impl<'s> Criteria<'s> {
         // Criteria are numbered in blocks: terms, categories, pairs and equality.
         let [first_category, first_pair, equality] = [1, 2, 3].map(|block| block * MAX_TERM_COUNT);
         let is_last = |term: usize| term + 1 == query.term_count;
-        let mut absence_costs = Vec::with_capacity(query.term_count * 3);
+        let mut absence_costs = SmallVec::<[_; 16]>::new();
         absence_costs.extend((0..query.term_count).map(|term| {
             let is_required = rule.max_missing_count == 0 || rule.required_terms >> term & 1 != 0;
             (term, if is_required { NO_MATCH } else { rules.get_missing_cost(is_last(term)) })
@@ -128,7 +140,7 @@ impl<'s> Criteria<'s> {
             (first_pair + pair, rules.get_pair_cost(query.number_pairs >> pair & 1 != 0))
         }));
         absence_costs.push((equality, rules.get_unit(TextRule::Equality)));
-        absence_costs.retain(|&(_, cost)| cost > 0);
+        absence_costs.retain(|&mut (_, cost)| cost > 0);
 
         let mut members = Vec::with_capacity(set.sources.len() * 2);
         for (index, source) in (0..).zip(&set.sources) {
@@ -157,7 +169,7 @@ impl<'s> Criteria<'s> {
                 add_member(equality, 0);
             }
         }
-        members.sort_unstable();
+        members.sort_unstable_by_key(Member::get_sort_key);
 
         let (mut levels, mut criteria) =
             (Vec::with_capacity(members.len()), Vec::with_capacity(absence_costs.len()));
@@ -226,7 +238,9 @@ impl<'s> Criteria<'s> {
     }
 
     pub fn unite_members<'m>(&self, members: impl Iterator<Item = &'m Member>) -> Union<'s> {
-        let sources = members.map(|member| member.source).sorted_unstable().dedup();
+        let mut sources = SmallVec::<[u32; 16]>::from_iter(members.map(|member| member.source));
+        sources.sort_unstable();
+        let sources = sources.into_iter().dedup();
         sources.map(|source| self.set.get_run(&self.set.sources[source as usize])).collect()
     }
 

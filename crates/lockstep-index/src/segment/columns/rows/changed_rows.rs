@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use lockstep_codec::encoding::prefetch_line;
+use lockstep_codec::encoding::{prefetch_line, prefetch_to_level_2};
 
 use super::PAGE_LENGTH;
 
@@ -72,13 +72,12 @@ impl ChangedRows {
         positions: Range<usize>,
         output: &mut Vec<u64>,
     ) {
-        output.resize(positions.len(), 0);
-        let read_stored = |ordinal: usize| u64::from_le_bytes(stored[ordinal]);
         let (pages, flags) = (&self.pages[..], &self.flags[..]);
         if pages.is_empty() {
-            let read_row = |index: usize, ordinal| output[index] = read_stored(ordinal);
-            return visit_prefetched(ordinals, positions, |it| prefetch_line(stored, it), read_row);
+            return gather_stored_rows(stored, ordinals, positions, output);
         }
+        output.resize(positions.len(), 0);
+        let read_stored = |ordinal: usize| u64::from_le_bytes(stored[ordinal]);
         let (mut changed, mut changed_count) = (vec![0; positions.len()], 0);
         let rows = &mut output[..];
         visit_prefetched(
@@ -86,8 +85,8 @@ impl ChangedRows {
             positions.clone(),
             #[inline(always)]
             |ordinal| {
-                prefetch_line(stored, ordinal);
-                prefetch_line(flags, ordinal / 64);
+                prefetch_to_level_2(stored, ordinal);
+                prefetch_to_level_2(flags, ordinal / 64);
             },
             #[inline(always)]
             |index, ordinal| {
@@ -110,6 +109,19 @@ impl ChangedRows {
             row.inspect(|&&row| rows[index as usize] = row);
         }
     }
+}
+
+/// Like [`ChangedRows::gather_rows`], without the changes.
+pub(super) fn gather_stored_rows(
+    stored: &StoredRows,
+    ordinals: &[u32],
+    positions: Range<usize>,
+    output: &mut Vec<u64>,
+) {
+    output.resize(positions.len(), 0);
+    let rows = &mut output[..];
+    let read_row = |index: usize, ordinal: usize| rows[index] = u64::from_le_bytes(stored[ordinal]);
+    visit_prefetched(ordinals, positions, |it| prefetch_to_level_2(stored, it), read_row);
 }
 
 /// Calls `visit` with the index in `positions` and the value of each of `ordinals[positions]`, well

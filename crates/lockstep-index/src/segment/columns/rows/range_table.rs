@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::row_set::create_live_mask;
 use super::updates::gather_rows;
-use super::{Histogram, Lane, LaneFacet, UpdateStamp, add_documents};
+use super::{Histogram, Lane, LaneFacet, LaneSet, UpdateStamp, add_documents};
 use crate::SegmentView;
 use crate::cache::SectionCache;
 use crate::columns::{BatchVisitor, CodeSet, FieldView};
@@ -79,7 +79,8 @@ impl<'a> LanePair<'a> {
     fn read_codes(self, ordinals: &[u32]) -> Vec<[u32; 2]> {
         let [first, second] = self.lanes.map(|lane| {
             let (mut rows, extract) = (Vec::new(), lane.create_extractor());
-            gather_rows(self.segment, lane.get_word(), ordinals, 0..ordinals.len(), &mut rows);
+            let word = (lane.get_word(), LaneSet::from_iter([lane.index]));
+            gather_rows(self.segment, word, ordinals, 0..ordinals.len(), &mut rows);
             rows.into_iter().map(extract)
         });
         first.zip(second).map(Into::into).collect()

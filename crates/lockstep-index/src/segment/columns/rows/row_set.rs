@@ -3,16 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_codec::bitsets::contains_bit;
-use lockstep_codec::encoding::prefetch_line;
+use lockstep_codec::marks::gather_bits;
 use lockstep_codec::row_kernels::append_selected;
 
 use super::updates::gather_rows;
 use super::{LaneColumn, LaneSet, MAX_LANE_COUNT, MAX_WORD_COUNT};
 use crate::SegmentView;
-
-/// The live bit of a row starts loading this many rows before it is read.
-const LIVE_PREFETCH_DISTANCE: usize = 128;
 
 /// A clone shares the ordinals and the columns.
 #[derive(Clone, Default)]
@@ -50,17 +46,7 @@ pub(super) fn create_live_mask(segment: &SegmentView, ordinals: &[u32]) -> Vec<u
     if segment.live_count() == segment.document_count() {
         return create_mask(ordinals.len());
     }
-    let live = segment.get_live_bitset().as_slice();
-    let mut mask = vec![0; ordinals.len().div_ceil(64)];
-    for (index, (word, chunk)) in mask.iter_mut().zip(ordinals.chunks(64)).enumerate() {
-        for &later in ordinals.iter().skip(64 * index + LIVE_PREFETCH_DISTANCE).take(64) {
-            prefetch_line(live, later as usize / 64);
-        }
-        for (row, &ordinal) in chunk.iter().enumerate() {
-            *word |= u64::from(contains_bit(live, ordinal)) << row;
-        }
-    }
-    mask
+    gather_bits(segment.get_live_bitset().as_slice(), ordinals)
 }
 
 impl RowSet {
@@ -87,7 +73,8 @@ impl RowSet {
             mask[mask.len() - 1] >>= positions.len().wrapping_neg() % 64;
             for (word, (block_rows, _)) in words.iter_mut().enumerate() {
                 if !tested_lanes.select_word(segment, word).is_empty() {
-                    gather_rows(segment, word, ordinals, positions.clone(), block_rows);
+                    let lanes = tested_lanes.unite_with(kept_lanes).select_word(segment, word);
+                    gather_rows(segment, (word, lanes), ordinals, positions.clone(), block_rows);
                 }
                 for lane in tested_lanes.select_word(segment, word).iterate() {
                     tested.edit_column(lane).clear();
@@ -150,7 +137,7 @@ impl RowSet {
     ) {
         for positions in iterate_block_positions(self.ordinals.len()).filter(|_| !lanes.is_empty())
         {
-            gather_rows(segment, word, &self.ordinals, positions, rows);
+            gather_rows(segment, (word, lanes), &self.ordinals, positions, rows);
             lanes.iterate().for_each(|lane| self.edit_column(lane).append_rows(rows));
         }
     }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use lockstep_codec::packed::find_partition_point;
 
 use super::change_log::{ChangeLog, CodeChange, UpdateStamp};
-use super::changed_rows::{ChangedRows, StoredRows};
+use super::changed_rows::{ChangedRows, StoredRows, gather_stored_rows};
 use super::lane::{EXCEPTION, LaneCoding};
-use super::{Lane, MAX_WORD_COUNT, PAGE_LENGTH};
+use super::{Lane, LaneSet, MAX_WORD_COUNT, PAGE_LENGTH};
 use crate::columns::layout::{FIRST_VALUE_CODE, MISSING_CODE};
 use crate::columns::{BATCH_SIZE, Column, ColumnKind, Columns};
 use crate::parallel::map_in_parallel;
@@ -155,14 +155,17 @@ fn encode_rows(lane: Lane, column: &Column, updated: Option<Column>, ordinals: &
     lane_codes
 }
 
-/// See [`ChangedRows::gather_rows`].
+/// See [`ChangedRows::gather_rows`]. Only `lanes`, which are in `word`, are current in `output`.
 pub(super) fn gather_rows(
     segment: &SegmentView,
-    word: usize,
+    (word, lanes): (usize, LaneSet),
     ordinals: &[u32],
     positions: Range<usize>,
     output: &mut Vec<u64>,
 ) {
-    let stored = get_stored_rows(segment.columns(), word);
-    segment.overlay().rows.words[word].gather_rows(stored, ordinals, positions, output);
+    let (stored, changes) = (get_stored_rows(segment.columns(), word), &segment.overlay().rows);
+    match lanes.iterate().all(|lane| changes.get_lane_stamp(lane) == 0) {
+        true => gather_stored_rows(stored, ordinals, positions, output),
+        false => changes.words[word].gather_rows(stored, ordinals, positions, output),
+    }
 }
