@@ -1,21 +1,18 @@
 //! Computes the costs of a batch of documents, one level at a time.
 //!
-//! Probing a batch costs little but the cache misses of each list, so the lists of all criteria are
-//! prefetched together: first those of the first levels, and then the others that are still needed.
+//! It probes the first level of every criterion, and then the other levels that are still needed.
 
 use lockstep_codec::marks::count_marked;
 
-use super::criteria::{Criteria, Level, Titles};
+use super::criteria::{Criteria, Titles};
 use super::rules::{Cost, NO_TITLE};
 use crate::query::iterate_terms as iterate_bits;
-use crate::ranking::scan::union::{Run, Scratch, sort_ordinals};
+use crate::ranking::scan::union::{Scratch, sort_ordinals};
 
 /// Bit `n` stands for document `n` of a batch.
 type BatchMask = u64;
 
 pub(crate) const MAX_BATCH_LENGTH: usize = BatchMask::BITS as usize;
-/// The processor prefetches the lists of a batch that spans fewer documents.
-const MIN_PREFETCHED_SPAN: u32 = 1 << 15;
 
 /// A lower bound on a document's cost that ends in its title length, or [`NO_TITLE`], and its ordinal.
 pub(crate) type Candidate = (Cost, u32);
@@ -63,40 +60,6 @@ impl Batch {
         self.length_masks[0] = self.competitive;
     }
 
-    /// Calls `visit` with each run of `level` that can have some of `documents`, whether it is in titles,
-    /// and the mask and the ordinals of those documents.
-    #[inline]
-    fn visit_runs<'s>(
-        &mut self,
-        (criteria, level): (&Criteria<'s>, &Level),
-        documents: BatchMask,
-        mut visit: impl FnMut(&mut dyn Iterator<Item = Run<'s>>, bool, BatchMask, &[u32]),
-    ) {
-        for members in criteria
-            .get_members(level)
-            .chunk_by(|left, right| left.title_length == right.title_length)
-        {
-            let title_length = members[0].title_length;
-            let documents = documents & self.length_masks[usize::from(title_length)];
-            let ordinals = if documents == self.length_masks[0] {
-                &self.ordinals
-            } else {
-                self.selected.clear();
-                self.selected
-                    .extend(iterate_bits(documents).map(|position| self.ordinals[position]));
-                &self.selected
-            };
-            if documents != 0 {
-                visit(
-                    &mut members.iter().map(|member| criteria.get_run(member)),
-                    title_length > 0,
-                    documents,
-                    ordinals,
-                );
-            }
-        }
-    }
-
     /// Tests the documents for the first level of each criterion, and unless it `defers` for the others.
     pub fn probe_levels(
         &mut self,
@@ -124,34 +87,7 @@ impl Batch {
         pending.sort_unstable_by(|left, right| {
             estimate_charge(right).total_cmp(&estimate_charge(left))
         });
-        let is_sparse =
-            self.ordinals[self.ordinals.len() - 1] - self.ordinals[0] >= MIN_PREFETCHED_SPAN;
         for &max_level_count in &[1, usize::MAX][..2 - usize::from(defers)] {
-            for is_first_stage in [true, false].into_iter().filter(|_| is_sparse) {
-                for criterion in &pending {
-                    let (documents, levels) = (
-                        criterion.documents & self.competitive,
-                        criteria.get_levels(criterion.index),
-                    );
-                    let is_affordable = |level: &&Level| {
-                        documents != 0
-                            && base_cost.saturating_add(level.cost - levels[0].cost) < limit
-                    };
-                    for level in levels
-                        .iter()
-                        .take(max_level_count)
-                        .skip(criterion.level_count)
-                        .take_while(is_affordable)
-                    {
-                        self.visit_runs((criteria, level), documents, |runs, _, _, ordinals| {
-                            match is_first_stage {
-                                true => runs.for_each(|run| run.prefetch_samples(ordinals)),
-                                false => runs.for_each(|run| run.prefetch_entries(ordinals)),
-                            }
-                        });
-                    }
-                }
-            }
             for criterion in &mut pending {
                 let level_count = criteria.get_levels(criterion.index).len();
                 while criterion.level_count < level_count.min(max_level_count)
@@ -177,9 +113,21 @@ impl Batch {
     ) {
         let levels = &criteria.get_levels(criterion.index)[criterion.level_count..];
         let (tested, mut members, mut in_title) = (criterion.documents & self.competitive, 0, 0);
-        self.visit_runs((criteria, &levels[0]), tested, |runs, is_title, documents, ordinals| {
+        let groups = (criteria.get_members(&levels[0]))
+            .chunk_by(|left, right| left.title_length == right.title_length);
+        for group in groups {
+            let documents = tested & self.length_masks[usize::from(group[0].title_length)];
+            let ordinals = match documents {
+                0 => continue,
+                _ if documents == self.length_masks[0] => &self.ordinals,
+                _ => {
+                    self.selected.clear();
+                    self.selected.extend(iterate_bits(documents).map(|it| self.ordinals[it]));
+                    &self.selected
+                }
+            };
             scratch.clear_marks(ordinals.len());
-            runs.for_each(|run| run.mark_members(ordinals, 1, scratch));
+            group.iter().for_each(|it| criteria.get_run(it).mark_members(ordinals, 1, scratch));
             let found = match count_marked(&scratch.marks) {
                 0 => 0,
                 count if count == ordinals.len() => documents,
@@ -188,8 +136,8 @@ impl Batch {
                     .fold(0, |found, (position, &mark)| found | BatchMask::from(mark) << position),
             };
             members |= found;
-            in_title |= if is_title { found } else { 0 };
-        });
+            in_title |= if group[0].title_length > 0 { found } else { 0 };
+        }
         levels[0].record_hits(members.count_ones(), tested.count_ones());
         let increment =
             levels.get(1).map_or(criteria.get_absence_cost(criterion.index), |it| it.cost)
