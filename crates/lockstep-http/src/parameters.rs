@@ -3,14 +3,13 @@
 use std::str::FromStr;
 
 use lockstep_parameters::{FromParameter, Parameter};
-use lockstep_types::ErrorCode;
+use lockstep_types::{ErrorCode, MAX_INDEX_UID_BYTES, is_valid_index_uid};
 use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::response::{ApiResult, api_error};
 
 pub(crate) const DEFAULT_PAGE_LIMIT: usize = 20;
-const MAX_INDEX_UID_BYTES: usize = 400;
 
 /// Formats names as a comma-separated list in backticks.
 pub(crate) fn format_names(names: &[impl AsRef<str>]) -> String {
@@ -29,8 +28,7 @@ fn check_name(name: &str, accepted_names: &[impl AsRef<str>]) -> ApiResult<()> {
 }
 
 pub(crate) fn validate_index_uid(uid: &str) -> ApiResult<()> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_';
-    if (1..=MAX_INDEX_UID_BYTES).contains(&uid.len()) && uid.bytes().all(is_allowed) {
+    if is_valid_index_uid(uid) {
         return Ok(());
     }
     Err(api_error!(

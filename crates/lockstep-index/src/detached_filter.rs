@@ -53,7 +53,7 @@ pub(crate) fn build_filter_segment(
     documents: &[String],
 ) -> io::Result<FilterSegment> {
     let primary_key = index.primary_key().unwrap_or_default();
-    let rules = index.settings().filterable_attributes.clone();
+    let rules = index.settings().list_filterable_rules();
     build_segment(files, index, (primary_key, rules), documents)
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Rejection {
 pub(crate) enum FailureStep {
     /// A check that reads no single document, and so fails alike on every partition.
     Task,
+    /// A check of the stored document with this sequence.
+    Document(u64),
     Row(u32),
     Selection,
     KeyCase {

@@ -21,6 +21,7 @@ mod multi_search;
 mod paging;
 mod partial;
 mod plan;
+mod price_lists;
 mod query;
 mod query_set;
 mod ranking;
@@ -43,8 +44,8 @@ pub use partial::{
 pub use read_request::ReadRequest;
 pub use request::{
     DocumentId, ExcludedAttributes, FacetSearchRequest, FetchRequest, FilterJson, Freshness,
-    GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, Restrictions,
-    SearchRequest,
+    GetDocumentRequest, IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest, PriceAccess, PriceLists,
+    Restrictions, SearchRequest,
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
 pub use sample::run_sampled_queries;

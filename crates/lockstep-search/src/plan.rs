@@ -127,6 +127,7 @@ pub(crate) fn plan_query<'a, 'p>(
     plan.work.charge_units(
         request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter))
             + scale.get_field_units() * plan.criteria.len() as u64
+            + scale.get_price_units() * plan.count_price_reads()
             + scale.get_ranking_units(count),
     )?;
     Ok(plan)
@@ -213,6 +214,15 @@ impl<'a> QueryPlan<'a, '_> {
     pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
         self.charge_sort_keys(count)?;
         self.rank_candidates(documents, count)
+    }
+
+    /// The number of conditions, facets and sort criteria that read effective prices.
+    fn count_price_reads(&self) -> u64 {
+        let Some(attribute) = self.index.get_priced_attribute() else { return 0 };
+        let paths = self.criteria.iter().map(|it| it.0).chain(self.facets.iter().map(|it| it.0));
+        let condition_count =
+            self.request.filter.as_ref().map_or(0, |it| it.count_conditions(attribute));
+        (paths.filter(|path| *path == attribute).count() + condition_count) as u64
     }
 
     fn charge_sort_keys(&self, hit_count: usize) -> Result<(), ApiError> {

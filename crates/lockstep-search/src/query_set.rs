@@ -1,12 +1,14 @@
 //! The queries of one request, each with its index.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use lockstep_index::{IndexView, Version};
 use lockstep_types::ApiError;
 use smallvec::SmallVec;
 
 use crate::SearchRequest;
+use crate::price_lists::IndexOpener;
 
 /// One query of a request.
 #[derive(Clone, Copy)]
@@ -34,7 +36,7 @@ impl<'a> BoundQuery<'a> {
 struct OpenedQuery<'a> {
     index_uid: &'a str,
     request: &'a SearchRequest,
-    index: Result<Cow<'a, IndexView>, ApiError>,
+    index: Result<Cow<'a, Arc<IndexView>>, ApiError>,
 }
 
 /// Every search opens its indexes here: on a single node, on a coordinator and on a shard.
@@ -46,10 +48,11 @@ impl<'a> QuerySet<'a> {
         version: &'a Version,
         queries: impl IntoIterator<Item = (&'a str, &'a SearchRequest)>,
     ) -> Self {
+        let mut opener = IndexOpener::new(version);
         let open_query = |(index_uid, request)| OpenedQuery {
             index_uid,
             request,
-            index: version.get_index(index_uid).map(|index| Cow::Borrowed(&**index)),
+            index: opener.open_index(index_uid, request),
         };
         Self(queries.into_iter().map(open_query).collect())
     }

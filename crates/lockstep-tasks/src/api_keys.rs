@@ -13,6 +13,9 @@ pub struct ApiKey {
     /// Patterns of the attributes that the key's holder cannot read.
     #[serde(default)]
     pub exclude_attributes: Vec<String>,
+    /// The price lists that apply to every search with the key. They need cluster version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub price_lists: Vec<String>,
     pub expires_at: Option<TimestampMicros>,
     /// Set by the state machine, like `updated_at`.
     pub created_at: TimestampMicros,

@@ -29,3 +29,10 @@ pub type NodeId = u64;
 
 /// Microseconds since the Unix epoch.
 pub type TimestampMicros = u64;
+
+pub const MAX_INDEX_UID_BYTES: usize = 400;
+
+pub fn is_valid_index_uid(uid: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-' || byte == b'_';
+    (1..=MAX_INDEX_UID_BYTES).contains(&uid.len()) && uid.bytes().all(is_allowed)
+}

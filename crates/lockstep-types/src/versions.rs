@@ -4,7 +4,7 @@
 //! with a default does not need a new version. Data of version 1 is converted once, by the
 //! `migration` module of the crate that owns it, and is outside these ranges.
 //!
-//! Text, column and scalar sections of any other version are never parsed, but rebuilt from the
+//! Text, column, scalar and price sections of any other version are never parsed, but rebuilt from the
 //! documents. A change to one needs only a higher version here.
 
 /// The newest cluster version that this build implements. The replicated cluster version rises to
@@ -28,6 +28,7 @@ pub const DOCUMENT_SECTION: Format = Format::new("document section", 2, 2);
 pub const TEXT_SECTION: Format = Format::new("text section", 4, 4);
 pub const COLUMN_SECTION: Format = Format::new("column section", 3, 3);
 pub const SCALAR_SECTION: Format = Format::new("scalar section", 3, 3);
+pub const PRICE_SECTION: Format = Format::new("price section", 1, 1);
 pub const BACKUP: Format = Format::new("backup", 2, 2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

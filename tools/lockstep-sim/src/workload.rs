@@ -216,6 +216,7 @@ fn start_api_key_change(simulation: &Simulation, host: &Host) {
     let uid = simulation.now.as_millis().to_string();
     let key = ApiKey {
         exclude_attributes: Vec::new(),
+        price_lists: Vec::new(),
         uid: uid.clone(),
         name: None,
         description: None,

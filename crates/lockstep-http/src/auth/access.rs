@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use lockstep_search::{ExcludedAttributes, Restrictions};
+use lockstep_index::Version;
+use lockstep_search::{ExcludedAttributes, PriceAccess, PriceLists, Restrictions};
 use lockstep_tasks::{ApiKeyIdentity, matches_index_pattern};
 use lockstep_types::{ErrorCode, TimestampMicros};
 
@@ -58,15 +59,14 @@ impl Access {
 
     /// Returns the key's index patterns, or `None` if it covers all indexes.
     pub(crate) fn get_index_scope(&self) -> Option<&[String]> {
-        let patterns = &self.get_key()?.definition.indexes;
-        patterns.iter().all(|pattern| pattern != "*").then_some(patterns)
+        self.get_key()?.index_scope.as_deref()
     }
 
     pub(crate) fn allows_action(&self, action: Action) -> bool {
         self.get_key().is_none_or(|key| {
             key.actions.contains(action)
                 && (!action.is_global() || self.get_index_scope().is_none())
-                && (key.excluded.is_empty() || action.respects_exclusions())
+                && (!key.hides_values() || action.respects_exclusions())
         })
     }
 
@@ -93,9 +93,9 @@ impl Access {
         ))
     }
 
-    /// Whether the key or the token excludes an attribute in any index.
+    /// Whether the key or the token excludes an attribute in any index, or the key the lists of others.
     pub(crate) fn has_exclusions(&self) -> bool {
-        self.get_key().is_some_and(|key| !key.excluded.is_empty())
+        self.get_key().is_some_and(DerivedKey::hides_values)
             || self.search_rules.as_ref().is_some_and(SearchRules::has_exclusions)
     }
 
@@ -112,7 +112,26 @@ impl Access {
         for patterns in rules.iter().flat_map(|rules| rules.iterate_index_exclusions(index_uid)) {
             restrictions.exclude_attributes(patterns);
         }
+        restrictions.restrict_prices(self.get_price_access(index_uid));
         Ok(restrictions)
+    }
+
+    fn get_price_access(&self, index_uid: &str) -> PriceAccess {
+        let Some(key) = self.get_key() else { return PriceAccess::default() };
+        PriceAccess {
+            key_lists: PriceLists(key.definition.price_lists.clone()),
+            token_lists: self.search_rules.as_ref().map(|rules| rules.find_price_lists(index_uid)),
+            key_indexes: key.index_scope.clone(),
+        }
+    }
+
+    /// Fails if `index_uid` is a price index in `version`, and the credential is that of one shop.
+    pub(crate) fn check_price_index(&self, version: &Version, index_uid: &str) -> ApiResult<()> {
+        let index = self.get_key().and_then(|_| version.indexes.get(index_uid));
+        match index.filter(|index| index.settings().price_list_format.is_some()) {
+            Some(index) => self.get_price_access(index_uid).check_index(index_uid, index),
+            None => Ok(()),
+        }
     }
 
     /// Returns [`Self::get_restrictions`] as a function that parses each rule of the token once, so

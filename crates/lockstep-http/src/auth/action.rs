@@ -104,8 +104,8 @@ impl Action {
         self as u8 >= Self::MetricsGet as u8
     }
 
-    /// Whether a key with `excludeAttributes` may perform the action. The others could reveal an
-    /// excluded value, for example through a new key, a backup or `versionAttribute`.
+    /// Whether a key with `excludeAttributes` or `priceLists` may perform the action. The others could
+    /// reveal a hidden value, for example through a new key, a backup or `versionAttribute`.
     pub(crate) fn respects_exclusions(self) -> bool {
         self == Self::Version || !(self.is_global() || self == Self::SettingsUpdate)
     }

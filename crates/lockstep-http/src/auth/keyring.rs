@@ -16,7 +16,16 @@ pub(crate) struct DerivedKey {
     pub values: Vec<String>,
     pub(super) actions: ActionSet,
     pub(super) excluded: ExcludedAttributes,
+    /// The index patterns, unless the key covers all indexes.
+    pub(super) index_scope: Option<Arc<[String]>>,
     pub(super) usage: Arc<Usage>,
+}
+
+impl DerivedKey {
+    /// Whether `excludeAttributes` or `priceLists` keep stored values from the key's holder.
+    pub(super) fn hides_values(&self) -> bool {
+        !self.excluded.is_empty() || !self.definition.price_lists.is_empty()
+    }
 }
 
 /// Computes a key's value as Meilisearch does, so that keys keep their values in a migration.
@@ -70,6 +79,9 @@ impl Keyring {
                 values: master_keys.iter().map(|key| derive_key_value(key, &uid)).collect(),
                 actions: ActionSet::from_patterns(&definition.actions),
                 excluded,
+                index_scope: Some(definition.indexes.as_slice())
+                    .filter(|patterns| patterns.iter().all(|pattern| pattern != "*"))
+                    .map(Arc::from),
                 usage: previous_key.map(|key| key.usage.clone()).unwrap_or_default(),
                 definition,
             });

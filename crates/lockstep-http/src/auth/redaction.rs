@@ -3,7 +3,7 @@
 use lockstep_types::ApiError;
 use serde_json::Value;
 
-const REDACTED_TEXT: &str = "Hidden, because the API key has `excludeAttributes`.";
+const REDACTED_TEXT: &str = "Hidden, because the API key has `excludeAttributes` or `priceLists`.";
 
 /// Hides other clients' filters, metadata and error messages in a task, a batch or a page of them.
 pub(crate) fn redact_tasks(json: &mut Value) {

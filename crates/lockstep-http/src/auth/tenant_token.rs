@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use lockstep_search::ExcludedAttributes;
+use lockstep_search::{ExcludedAttributes, PriceLists};
 use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use ring::hmac;
@@ -18,8 +18,16 @@ use crate::response::{ApiResult, api_error};
 
 /// The restrictions of a key or a rule, as [`normalize_claim_name`] returns them. RFC 7519 requires
 /// that any other unknown claim is ignored.
-const RESTRICTION_NAMES: [&str; 7] =
-    ["action", "excludeattribute", "excludedattribute", "expiresat", "filter", "index", "indexe"];
+const RESTRICTION_NAMES: [&str; 8] = [
+    "action",
+    "excludeattribute",
+    "excludedattribute",
+    "expiresat",
+    "filter",
+    "index",
+    "indexe",
+    "pricelist",
+];
 
 #[derive(Deserialize)]
 struct Header {
@@ -54,9 +62,13 @@ impl Claims {
             |name: &&String| RESTRICTION_NAMES.contains(&normalize_claim_name(name).as_str());
         if let Some(name) = self.other_claims.keys().find(is_restriction) {
             return Err(build_decode_error(format!(
-                "the top-level claim `{name}` restricts nothing. Put index patterns, `filter` and \
-                 `excludeAttributes` in `searchRules`, and the expiry in `exp`"
+                "the top-level claim `{name}` restricts nothing. Put index patterns, `filter`, \
+                 `excludeAttributes` and `priceLists` in `searchRules`, and the expiry in `exp`"
             )));
+        }
+        for values in self.search_rules.iterate_rules().filter_map(|it| it.price_lists.as_deref()) {
+            (PriceLists::from_values(values).and_then(PriceLists::check_not_empty))
+                .map_err(|cause| build_decode_error(format!("in `priceLists`: {cause}")))?;
         }
         (self.search_rules.iterate_exclusions())
             .try_for_each(ExcludedAttributes::validate_patterns)
@@ -70,13 +82,14 @@ impl Claims {
 pub(super) struct SearchRule {
     filter: Option<Value>,
     exclude_attributes: Option<Arc<[String]>>,
+    price_lists: Option<Vec<Value>>,
 }
 
 #[derive(Deserialize)]
 #[serde(
     untagged,
     expecting = "`searchRules` must list index patterns or map them to objects with \
-                 `filter` and `excludeAttributes`"
+                 `filter`, `excludeAttributes` and `priceLists`"
 )]
 pub(super) enum SearchRules {
     Patterns(Vec<String>),
@@ -107,9 +120,19 @@ impl SearchRules {
     /// That pattern determines which other patterns match.
     pub(super) fn find_filter(&self, index_uid: &str) -> Option<(&str, Option<&Value>)> {
         let rules = self.iterate_matching_rules(index_uid);
-        let (pattern, rule) =
-            rules.max_by_key(|(pattern, _)| (!pattern.ends_with('*'), pattern.len()))?;
+        let (pattern, rule) = rules.max_by_key(|(pattern, _)| measure_specificity(pattern))?;
         Some((pattern, rule.as_ref().and_then(|rule| rule.filter.as_ref())))
+    }
+
+    /// Returns the lists of the most specific rule for `index_uid` that has any.
+    pub(super) fn find_price_lists(&self, index_uid: &str) -> PriceLists {
+        let rules = self.iterate_matching_rules(index_uid);
+        let lists = rules
+            .filter_map(|(pattern, rule)| Some((pattern, rule.as_ref()?.price_lists.as_ref()?)));
+        let values = lists.max_by_key(|(pattern, _)| measure_specificity(pattern));
+        values.map_or_else(PriceLists::default, |(_, values)| {
+            PriceLists::from_values(values).expect("a verified token has valid lists")
+        })
     }
 
     /// Returns the `excludeAttributes` of every rule that matches `index_uid`.
@@ -126,12 +149,20 @@ impl SearchRules {
     }
 
     fn iterate_exclusions(&self) -> impl Iterator<Item = &[String]> {
+        self.iterate_rules().filter_map(|rule| rule.exclude_attributes.as_deref())
+    }
+
+    fn iterate_rules(&self) -> impl Iterator<Item = &SearchRule> {
         let rules = match self {
             Self::Patterns(_) => None,
             Self::RulesByPattern(rules) => Some(rules.values().flatten()),
         };
-        rules.into_iter().flatten().filter_map(|rule| rule.exclude_attributes.as_deref())
+        rules.into_iter().flatten()
     }
+}
+
+fn measure_specificity(pattern: &str) -> (bool, usize) {
+    (!pattern.ends_with('*'), pattern.len())
 }
 
 fn build_decode_error(cause: impl std::fmt::Display) -> ApiError {

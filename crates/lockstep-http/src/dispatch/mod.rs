@@ -241,6 +241,7 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     if changes_cluster(route) {
         write_checks::refuse_preconditions(request)?;
         write_checks::refuse_excluded_version(api, request, &access)?;
+        write_checks::refuse_price_index(api, request, &access)?;
     }
     if route.registers_task {
         admit_write(api, request).boxed().await?;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use hyper::StatusCode;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body};
-use lockstep_search::ExcludedAttributes;
+use lockstep_search::{ExcludedAttributes, PriceLists};
 use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::ErrorCode::*;
 use lockstep_types::TimestampMicros;
@@ -23,6 +23,9 @@ use crate::parameters::{Pagination, validate_index_uid};
 use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp, parse_timestamp};
+
+/// A member of an earlier version would ignore a key's `priceLists`.
+const PRICE_LIST_CLUSTER_VERSION: u32 = 4;
 
 const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
     (
@@ -51,6 +54,8 @@ pub(super) struct KeyObject {
     indexes: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty", default)]
     exclude_attributes: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty", default)]
+    price_lists: Vec<String>,
     expires_at: Option<DateTimeText>,
     created_at: DateTimeText,
     updated_at: DateTimeText,
@@ -74,6 +79,8 @@ impl Parameters for KeyCreation {
             .describe("Index uids, each with an optional trailing `*`.");
         fields.add_with("excludeAttributes", &mut key.exclude_attributes, InvalidApiKeyExcludeAttributes, check_exclusions)
             .describe("Patterns of attributes that the holder cannot read. A leading `!` includes again.");
+        fields.add_with("priceLists", &mut key.price_lists, InvalidApiKeyPriceLists, check_price_lists)
+            .describe("The price lists that apply to every search with the key and its tenant tokens.");
         fields.add_with("expiresAt", &mut key.expires_at, InvalidApiKeyExpiresAt, parse_expiry)
             .require(MissingApiKeyExpiresAt)
             .describe("An RFC 3339 date or date-time, or `null` for a key that does not expire.");
@@ -96,6 +103,7 @@ impl Parameters for KeyUpdate {
         fields.add_immutable("actions", ImmutableApiKeyActions);
         fields.add_immutable("indexes", ImmutableApiKeyIndexes);
         fields.add_immutable("excludeAttributes", ImmutableApiKeyExcludeAttributes);
+        fields.add_immutable("priceLists", ImmutableApiKeyPriceLists);
         fields.add_immutable("expiresAt", ImmutableApiKeyExpiresAt);
         fields.add_immutable("createdAt", ImmutableApiKeyCreatedAt);
         fields.add_immutable("updatedAt", ImmutableApiKeyUpdatedAt);
@@ -112,6 +120,7 @@ fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
         actions: key.actions.clone(),
         indexes: key.indexes.clone(),
         exclude_attributes: key.exclude_attributes.clone(),
+        price_lists: key.price_lists.clone(),
         expires_at: key.expires_at.map(format_expiry),
         created_at: format_timestamp(key.created_at),
         updated_at: format_timestamp(key.updated_at),
@@ -193,6 +202,10 @@ fn check_exclusions(patterns: Option<Vec<String>>) -> Result<Vec<String>, Reject
     Ok(patterns)
 }
 
+fn check_price_lists(lists: Option<PriceLists>) -> Result<Vec<String>, Rejection> {
+    Ok(lists.map(PriceLists::check_not_empty).transpose()?.unwrap_or_default().0)
+}
+
 fn parse_expiry(text: Option<String>) -> Result<Option<TimestampMicros>, Rejection> {
     let Some(text) = text else { return Ok(None) };
     let expiry = parse_timestamp(&text);
@@ -237,6 +250,14 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access
         ));
     }
     validate_permissions(&key.actions, &key.indexes)?;
+    let cluster_version = api.node.read_state(|state| state.cluster_version());
+    if !key.price_lists.is_empty() && cluster_version < PRICE_LIST_CLUSTER_VERSION {
+        return Err(api_error!(
+            FeatureNotEnabled,
+            "`priceLists` needs cluster version {PRICE_LIST_CLUSTER_VERSION}, and the cluster has \
+             version {cluster_version}. Upgrade every node first."
+        ));
+    }
     if key.uid.is_empty() {
         key.uid = Uuid::new_v4().to_string();
     }

@@ -156,6 +156,7 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
             let mut get_restrictions = context.access.memoize_restrictions();
             searches.apply_restrictions(|index_uid| {
                 context.access.check_body_index_uid(index_uid)?;
+                context.access.check_price_index(context.version, index_uid)?;
                 get_restrictions(index_uid)
             })?;
             create_search_step(ReadRequest::MultiSearch(searches), excerpt)

@@ -117,7 +117,9 @@ pub(super) fn parse_global_stats(request: &Request, _: &[u8]) -> ApiResult<ReadP
         let pending_uids = find_pending_index_uids(context);
         let (mut indexes, mut total_bytes, mut last_update) = (Map::new(), 0, None);
         for (uid, index) in &context.version.indexes {
-            if context.access.allows_index(uid) {
+            if context.access.allows_index(uid)
+                && context.access.check_price_index(context.version, uid).is_ok()
+            {
                 indexes.insert(
                     uid.clone(),
                     options.render_index_stats(context.access, index, pending_uids.contains(uid)),

@@ -165,7 +165,7 @@ pub(super) async fn get_task_documents(
     if !access.allows_action(Action::DocumentsGet) || access.has_exclusions() {
         return Err(api_error!(
             ErrorCode::InvalidApiKey,
-            "A task's documents require a key with `documents.get` and no `excludeAttributes`."
+            "A task's documents require a key with `documents.get` and without `excludeAttributes` and `priceLists`."
         ));
     }
     read_after_barrier(api, || find_task(api, uid, access)).await.1?;

@@ -123,12 +123,15 @@ impl RecordEncoder {
         let encode_segment = |segment: &SegmentView| SegmentRecord {
             id: segment.id,
             metadata: segment.metadata,
-            sections: BTreeMap::from([
+            sections: [
                 self.encode_kind(&segment.documents),
                 self.encode_kind(&segment.text),
                 self.encode_kind(&segment.columns),
                 self.encode_kind(&segment.scalars),
-            ]),
+            ]
+            .into_iter()
+            .chain(segment.prices.as_ref().map(|prices| self.encode_kind(prices)))
+            .collect(),
             live: self.encode_section(segment.live.get_section()),
             patch_layers: (segment.patches.iterate_layers())
                 .map(|(section, generation)| (self.encode_section(section), generation))
@@ -295,6 +298,10 @@ impl RecordDecoder<'_> {
             self.open_kind(record, |it, version| builder.open_derived_section(it, version))?,
             self.open_kind(record, |it, version| builder.open_derived_section(it, version))?,
         );
+        if builder.schema.has_price_section() {
+            let open = |it, version| builder.open_derived_section(it, version);
+            segment.prices = Some(self.open_kind(record, open)?);
+        }
         segment.id = *self.segment_ids.lock().entry(record.id).or_insert(segment.id);
         segment.metadata = record.metadata;
         segment.live = LiveSet::open(self.get_section(record.live))?;

@@ -26,15 +26,30 @@ pub(super) struct Binder<'a, 'w> {
     enclosing_table: Option<Table<'a>>,
     /// Once it is canceled, results are incomplete and are not cached.
     work: Option<&'w WorkContext>,
+    /// The segment of the scope, if conditions read its effective prices.
+    priced_segment: Option<&'a SegmentView>,
 }
 
 impl<'a: 'w, 'w> Binder<'a, 'w> {
     pub fn new(segment: &'a SegmentView, work: Option<&'w WorkContext>) -> Self {
-        Self { scope: Scope::from_segment(segment), depth: 0, enclosing_table: None, work }
+        let priced_segment = segment.effective_prices.as_ref().map(|_| segment);
+        Self {
+            scope: Scope::from_segment(segment),
+            depth: 0,
+            enclosing_table: None,
+            work,
+            priced_segment,
+        }
     }
 
     pub fn from_table(table: Table<'a>) -> Self {
-        Self { scope: Scope::from_table(table), depth: 0, enclosing_table: None, work: None }
+        Self {
+            scope: Scope::from_table(table),
+            depth: 0,
+            enclosing_table: None,
+            work: None,
+            priced_segment: None,
+        }
     }
 
     fn is_canceled(self) -> bool {
@@ -54,7 +69,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     }),
                     false => Arc::new(condition.resolve_codes(column)),
                 });
-                let leaf = self.create_leaf(field, codes, Some(condition));
+                let leaf = self.create_condition((path, condition, None), field, codes);
                 if self.depth < FLATTENED_TABLE_DEPTH {
                     leaf
                 } else {
@@ -76,6 +91,9 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     object => operands.extend(object),
                 }
                 Operation::Or(operands)
+            }
+            Expression::Stored(operands) => {
+                return Self { priced_segment: None, ..self }.bind_expression(&operands[0]);
             }
             Expression::Not(operand) => Operation::Not(Box::new(self.bind_expression(operand))),
             Expression::And(operands) => self
@@ -99,7 +117,22 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             let start = first.start.max(second.start);
             Arc::new(CodeSet::from_interval(column, start..first.end.min(second.end).max(start)))
         });
-        Some(self.create_leaf(field, codes, Some(first)))
+        Some(self.create_condition((path, first, Some(second)), field, codes))
+    }
+
+    /// `codes` satisfy `condition` and `second` in the stored `field` at `path`.
+    fn create_condition(
+        self,
+        (path, condition, second): (&str, &'w Condition, Option<&Condition>),
+        field: FieldView<'w>,
+        codes: RunCodes,
+    ) -> Operation<'w> {
+        let Some(field) = self.priced_segment.and_then(|it| PricedField::find(it, path)) else {
+            return self.create_leaf(field, codes, Some(condition));
+        };
+        let (test, stored) =
+            (condition.create_number_test(second), (codes, condition.is_interval()));
+        Operation::Price(Box::new(PriceCondition::new(field, test, stored, self.work)))
     }
 
     fn create_leaf(
@@ -142,7 +175,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             let resolve_elements = |table: Table<'a>, column: &Column<'a>, depth| {
                 let (scope, enclosing_table) =
                     (Scope::from_table(column.get_element_table()), is_dotted.then_some(table));
-                let binder = Self { scope, depth, enclosing_table, ..self };
+                let binder = Self { scope, depth, enclosing_table, priced_segment: None, ..self };
                 column.get_cached_codes(key, || binder.find_elements(column, expression))
             };
             let codes = match self.enclosing_table {
@@ -199,9 +232,9 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
         while let Some(expression) = pending.pop() {
             match expression {
-                Expression::And(operands) | Expression::Or(operands) => {
-                    pending.extend(operands.iter().map(Arc::as_ref))
-                }
+                Expression::And(operands)
+                | Expression::Or(operands)
+                | Expression::Stored(operands) => pending.extend(operands.iter().map(Arc::as_ref)),
                 Expression::Elements { path: parent, inner }
                     if strip_parent_path(path, parent).is_some() =>
                 {

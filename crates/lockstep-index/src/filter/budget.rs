@@ -74,6 +74,11 @@ impl WorkScale {
         8 * self.document_count
     }
 
+    /// One condition, facet or sort criterion on the effective price, beyond its ordinary charge.
+    pub fn get_price_units(self) -> u64 {
+        2 * self.document_count
+    }
+
     /// Ranking the first `hit_count` documents.
     pub fn get_ranking_units(self, hit_count: usize) -> u64 {
         100 * self.document_count.min(hit_count as u64)
@@ -117,7 +122,7 @@ impl WorkScale {
             Expression::Condition { .. } => LOOKUP_UNITS + value_count / 8,
             Expression::Elements { inner, .. } => value_count / 4 + self.sum_units(inner),
             Expression::Not(operand) => count / 64 + self.sum_units(operand),
-            Expression::And(operands) | Expression::Or(operands) => {
+            Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {
                 operands.iter().map(|operand| self.sum_units(operand)).sum()
             }
         }

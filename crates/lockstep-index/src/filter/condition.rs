@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::FilterFeatures;
 use crate::columns::layout::*;
 use crate::columns::{
-    CodeSet, Column, DATE_TIME_LENGTH, Number, find_equal_strings, has_only_digit_groups,
-    is_quantity, normalize_facet_text, normalize_timestamp,
+    CodeSet, Column, ColumnValue, DATE_TIME_LENGTH, Number, NumberTest, find_equal_strings,
+    has_only_digit_groups, is_quantity, normalize_facet_text, normalize_timestamp,
 };
 
 /// The codes of a longer `IN` list are cached.
@@ -107,6 +107,17 @@ impl Literal {
         self.number.is_none()
     }
 
+    /// Returns the JSON number that equals the literal.
+    fn get_equal_number(&self) -> Option<Number> {
+        self.number.filter(|_| !self.is_identifier)
+    }
+
+    /// Iterates over the identities of the values that equal a quoted literal.
+    pub fn iterate_equal_values(&self) -> impl Iterator<Item = ColumnValue<'_>> {
+        let number = self.get_equal_number().map(ColumnValue::from_number);
+        number.into_iter().chain([ColumnValue::from_text(&self.text, &self.text)])
+    }
+
     fn collect_equal_codes(&self, column: &Column, ranges: &mut Vec<Range<u32>>) {
         if self.text.is_empty() {
             return ranges.push(BLANK_CODE..BLANK_ELEMENT_CODE + 1);
@@ -130,8 +141,7 @@ impl Literal {
 
 /// Returns the JSON number that equals `text` in quotes.
 pub fn find_equal_number(text: &str) -> Option<Number> {
-    let literal = Literal::new(text, true);
-    literal.number.filter(|_| !literal.is_identifier)
+    Literal::new(text, true).get_equal_number()
 }
 
 impl Condition {
@@ -187,6 +197,22 @@ impl Condition {
         [lower, upper]
             .iter()
             .any(|bound| matches!(bound, Included(it) | Excluded(it) if it.is_unquoted_number()))
+    }
+
+    /// Returns the JSON numbers that satisfy the condition, and also `second` if both are intervals.
+    pub fn create_number_test(&self, second: Option<&Self>) -> NumberTest {
+        let find_bounds = |condition: &Self| match condition {
+            Self::Range(lower, upper) => convert_to_numbers(lower, upper),
+            Self::Exists => Some((Unbounded, Unbounded)),
+            _ => None,
+        };
+        match self {
+            Self::In(literals) => NumberTest::from_numbers(
+                literals.iter().filter_map(Literal::get_equal_number).collect(),
+            ),
+            _ => ([self].into_iter().chain(second).map(find_bounds).collect::<Option<_>>())
+                .map_or(NumberTest::Numbers(Vec::new()), NumberTest::Ranges),
+        }
     }
 
     /// Returns the codes of `column` that satisfy the condition.
@@ -330,17 +356,25 @@ impl Substrings {
 }
 
 /// Returns `None` if a bound is no number.
-fn find_numbers(
-    column: &Column,
+fn convert_to_numbers(
     lower: &Bound<Literal>,
     upper: &Bound<Literal>,
-) -> Option<Range<u32>> {
+) -> Option<(Bound<Number>, Bound<Number>)> {
     let convert = |bound: &Bound<Literal>| match bound {
         Included(literal) => literal.number.map(Included),
         Excluded(literal) => literal.number.map(Excluded),
         Unbounded => Some(Unbounded),
     };
-    let (lower, upper) = (convert(lower)?, convert(upper)?);
+    convert(lower).zip(convert(upper))
+}
+
+/// Returns `None` if a bound is no number.
+fn find_numbers(
+    column: &Column,
+    lower: &Bound<Literal>,
+    upper: &Bound<Literal>,
+) -> Option<Range<u32>> {
+    let (lower, upper) = convert_to_numbers(lower, upper)?;
     Some(column.find_numbers(|number| compare_to_range(number, lower, upper)))
 }
 

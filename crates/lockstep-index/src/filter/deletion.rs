@@ -58,7 +58,9 @@ impl Filter {
                 Expression::Condition { .. } => {}
                 Expression::Not(inner) => pending.push((inner, !is_negated)),
                 Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
-                Expression::And(operands) | Expression::Or(operands) => {
+                Expression::And(operands)
+                | Expression::Or(operands)
+                | Expression::Stored(operands) => {
                     pending.extend(operands.iter().map(|operand| (&**operand, is_negated)))
                 }
             }
@@ -103,7 +105,7 @@ fn list_negated_paths(filter: &Filter) -> Vec<&str> {
             Expression::Condition { path, .. } => paths.extend(is_negated.then_some(&**path)),
             Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
             Expression::Not(operand) => pending.push((operand, !is_negated)),
-            Expression::And(operands) | Expression::Or(operands) => {
+            Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {
                 pending.extend(operands.iter().rev().map(|operand| (&**operand, is_negated)))
             }
         }

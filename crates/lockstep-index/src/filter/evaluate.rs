@@ -151,7 +151,7 @@ impl<'a> SegmentFilter<'a> {
 
     /// Adds the lanes that the conditions read to `lanes`.
     pub(super) fn list_lanes(&self, mut lanes: LaneSet) -> LaneSet {
-        self.root.expression.visit_paths(&mut |path| lanes.add_path(self.segment, path));
+        self.root.expression.visit_paths(&mut |path| lanes.add_condition_path(self.segment, path));
         lanes
     }
 
@@ -196,7 +196,8 @@ impl<'a> SegmentFilter<'a> {
         let field = FieldView::new(self.segment, path);
         let match_count = (self.root.selectivity * f64::from(self.segment.live_count())) as usize;
         let budget = match_count * EVALUATION_PROBES_PER_MATCH;
-        if field.estimate_traversal(selection, match_count) > budget {
+        // No code bounds an effective price, so a traversal would test all below the condition.
+        if field.estimate_traversal(selection, match_count) > budget || self.root.reads_prices() {
             return None;
         }
         let get_bounds = |run| self.root.get_code_bounds(path, run);

@@ -56,6 +56,8 @@ enum Expression {
     Not(Box<Expression>),
     And(Vec<Arc<Expression>>),
     Or(Vec<Arc<Expression>>),
+    /// Its only operand reads stored prices, whatever price lists apply.
+    Stored(Vec<Arc<Expression>>),
 }
 
 impl Filter {
@@ -101,6 +103,11 @@ impl Filter {
         Self(Expression::And(vec![self.0, other.0]).into())
     }
 
+    /// Returns the filter that reads stored prices where price lists apply.
+    pub fn ignore_price_lists(self) -> Self {
+        Self(Expression::Stored(vec![self.0]).into())
+    }
+
     /// Calls `visit` with the full path of each condition, and with whether the condition depends
     /// on the attributes nested in that path.
     pub fn visit_paths(
@@ -110,6 +117,13 @@ impl Filter {
         self.0.visit_conditions(&mut |path, condition| {
             visit(path, matches!(condition, Condition::Exists | Condition::IsEmpty))
         })
+    }
+
+    /// Returns the number of conditions on `path`.
+    pub fn count_conditions(&self, path: &str) -> usize {
+        let mut count = 0;
+        self.0.visit_paths(&mut |other| count += usize::from(other == path));
+        count
     }
 
     /// Returns the paths of the element conditions that an element satisfies without having any
@@ -316,7 +330,9 @@ impl Expression {
         };
         match self {
             Self::Condition { .. } => false,
-            Self::And(operands) => count_matches(operands) == operands.len(),
+            Self::And(operands) | Self::Stored(operands) => {
+                count_matches(operands) == operands.len()
+            }
             Self::Or(operands) => count_matches(operands) > 0,
             Self::Not(operand) => !operand.collect_negative_element_paths(paths),
             Self::Elements { path, inner } => {
@@ -333,7 +349,7 @@ impl Expression {
             Self::Elements { .. } => true,
             Self::Condition { .. } => false,
             Self::Not(operand) => operand.reads_elements(),
-            Self::And(operands) | Self::Or(operands) => {
+            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
                 operands.iter().any(|operand| operand.reads_elements())
             }
         }
@@ -353,6 +369,7 @@ impl Expression {
             Self::Not(operand) => Self::Not(operand.map_conditions(map).into()),
             Self::And(operands) => Self::And(map_operands(operands)),
             Self::Or(operands) => Self::Or(map_operands(operands)),
+            Self::Stored(operands) => Self::Stored(map_operands(operands)),
         }
     }
 
@@ -364,7 +381,7 @@ impl Expression {
         match self {
             Self::Elements { .. } => true,
             Self::Condition { .. } | Self::Not(_) => false,
-            Self::And(operands) | Self::Or(operands) => {
+            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
                 operands.iter().any(|operand| operand.has_element_condition())
             }
         }
@@ -386,7 +403,7 @@ impl Expression {
             Self::Not(operand) | Self::Elements { inner: operand, .. } => {
                 operand.visit_conditions(visit)
             }
-            Self::And(operands) | Self::Or(operands) => {
+            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
                 operands.iter().try_for_each(|operand| operand.visit_conditions(visit))
             }
         }

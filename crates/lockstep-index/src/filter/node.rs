@@ -11,7 +11,9 @@ use lockstep_types::WorkContext;
 
 use super::{Condition, Expression};
 use crate::columns::rows::{LaneTest, RowBlock};
-use crate::columns::{BATCH_SIZE, FieldView, RunCodes, compact_ordinals, filter_bitmap};
+use crate::columns::{
+    BATCH_SIZE, FieldView, PriceCondition, RunCodes, compact_ordinals, filter_bitmap,
+};
 
 pub(super) struct Node<'a> {
     pub expression: &'a Expression,
@@ -22,6 +24,8 @@ pub(super) struct Node<'a> {
 
 pub(super) enum Operation<'a> {
     Leaf(Box<Leaf<'a>>),
+    /// Its matches differ between searches, so nothing that is cached may depend on them.
+    Price(Box<PriceCondition<'a>>),
     Not(Box<Node<'a>>),
     /// Operands are in ascending order of selectivity. There is at least one.
     And(Vec<Node<'a>>),
@@ -87,6 +91,7 @@ impl<'a> Node<'a> {
     pub fn new(expression: &'a Expression, operation: Operation<'a>) -> Self {
         let selectivity = match &operation {
             Operation::Leaf(leaf) => leaf.field.estimate_selectivity(&leaf.codes),
+            Operation::Price(condition) => condition.estimate_selectivity(),
             Operation::Not(operand) => 1.0 - operand.selectivity,
             Operation::And(operands) => operands.iter().map(|it| it.selectivity).product(),
             Operation::Or(operands) => {
@@ -113,9 +118,22 @@ impl<'a> Node<'a> {
     pub fn has_leaf(&self, predicate: &impl Fn(&Leaf<'a>) -> bool) -> bool {
         match &self.operation {
             Operation::Leaf(leaf) => predicate(leaf),
+            Operation::Price(_) => false,
             Operation::Not(operand) => operand.has_leaf(predicate),
             Operation::And(operands) | Operation::Or(operands) => {
                 operands.iter().any(|operand| operand.has_leaf(predicate))
+            }
+        }
+    }
+
+    /// Whether the matches depend on the search's price lists.
+    pub fn reads_prices(&self) -> bool {
+        match &self.operation {
+            Operation::Leaf(_) => false,
+            Operation::Price(_) => true,
+            Operation::Not(operand) => operand.reads_prices(),
+            Operation::And(operands) | Operation::Or(operands) => {
+                operands.iter().any(Self::reads_prices)
             }
         }
     }
@@ -147,6 +165,7 @@ impl<'a> Node<'a> {
             _ if universe.is_empty() => Bitmap::new(),
             Operation::Leaf(leaf) if leaf.is_canceled() => Bitmap::new(),
             Operation::Leaf(leaf) => leaf.field.select_documents(&leaf.codes, universe),
+            Operation::Price(condition) => condition.select_documents(universe),
             Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
             Operation::And(operands) => Self::select_conjunction(operands.iter(), universe),
             Operation::Or(operands) => {
@@ -169,12 +188,16 @@ impl<'a> Node<'a> {
         Self: 'b,
     {
         let (mut documents, mut tested) = (Cow::Borrowed(universe), Vec::<&Self>::new());
-        let mut tested_selectivity = 1.0;
+        let (mut tested_selectivity, mut priced) = (1.0, Vec::new());
         for operand in operands {
             let selected = match &operand.operation {
                 Operation::Leaf(leaf) if !documents.is_empty() && !leaf.is_canceled() => {
                     let test_count = documents.cardinality() as f64 * tested_selectivity;
                     leaf.field.select_from_postings(&leaf.codes, &documents, test_count as usize)
+                }
+                Operation::Price(_) => {
+                    priced.push(operand);
+                    continue;
                 }
                 _ => Some(operand.select_documents(&documents)),
             };
@@ -185,6 +208,9 @@ impl<'a> Node<'a> {
                     tested_selectivity *= operand.selectivity;
                 }
             }
+        }
+        for operand in priced {
+            documents = Cow::Owned(operand.select_documents(&documents));
         }
         if tested.is_empty() {
             return documents.into_owned();
@@ -201,6 +227,7 @@ impl<'a> Node<'a> {
         match &self.operation {
             Operation::Leaf(leaf) if leaf.is_canceled() => 0,
             Operation::Leaf(leaf) => leaf.field.retain_matches(&leaf.codes, ordinals),
+            Operation::Price(condition) => condition.retain_matches(ordinals),
             Operation::Not(operand) => {
                 retain_complement(ordinals, |batch| operand.retain_matches(batch))
             }
@@ -224,6 +251,7 @@ impl<'a> Node<'a> {
         };
         let alternatives = match &self.operation {
             Operation::Leaf(leaf) => return leaf.retain_rows(block, mask),
+            Operation::Price(condition) => return condition.retain_rows(block, mask),
             Operation::And(operands) => {
                 return operands.iter().for_each(|it| it.retain_rows(block, mask));
             }

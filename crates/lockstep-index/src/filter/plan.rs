@@ -126,7 +126,7 @@ fn select_rows<'a>(
 fn list_lanes(segment: &SegmentView, tests: &[&Node]) -> LaneSet {
     let mut lanes = LaneSet::default();
     for node in tests {
-        node.expression.visit_paths(&mut |path| lanes.add_path(segment, path));
+        node.expression.visit_paths(&mut |path| lanes.add_condition_path(segment, path));
     }
     lanes
 }
@@ -208,7 +208,7 @@ impl<'p, 'f> RowPlan<'p, 'f> {
             });
         }
         // Lanes come first, because they are much cheaper to test.
-        plan.tests.sort_by_key(|node| !node.has_lane_tests());
+        plan.tests.sort_by_key(|node| (!node.has_lane_tests(), node.reads_prices()));
         plan
     }
 
@@ -261,7 +261,7 @@ impl<'p, 'f> RowPlan<'p, 'f> {
     /// Turns the tests that satisfy `is_driver` into drivers, the most selective first.
     fn add_drivers(&mut self, is_driver: impl Fn(&Self, &Node<'f>) -> bool) {
         for node in std::mem::take(&mut self.tests) {
-            if is_driver(self, node) {
+            if !node.reads_prices() && is_driver(self, node) {
                 self.row_count *= node.selectivity;
                 self.drivers.push(node);
             } else {

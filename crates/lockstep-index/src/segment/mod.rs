@@ -11,6 +11,7 @@ mod keys;
 mod live_set;
 mod patch_list;
 mod patches;
+pub(crate) mod prices;
 mod record;
 pub mod scalars;
 pub(crate) mod schema;
@@ -38,8 +39,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};
 
 use self::documents::DocumentStore;
+use self::prices::PriceSection;
 use self::sections::extend_overlay;
-use crate::columns::{ColumnOverlay, Columns, CompactedLayers};
+use crate::columns::{ColumnOverlay, Columns, CompactedLayers, SegmentPrices};
 use crate::parallel::run_both;
 use crate::scalars::{ScalarMatch, ScalarOverlay, ScalarTable, find_matches};
 use crate::schema::Schema;
@@ -81,11 +83,15 @@ pub struct SegmentView {
     pub(crate) text: Arc<OpenSection<TextReader>>,
     pub(crate) columns: Arc<OpenSection<Columns>>,
     pub(crate) scalars: Arc<OpenSection<ScalarTable>>,
+    /// Present if the index has `priceListFormat` or `priceListIndex`.
+    pub(crate) prices: Option<Arc<OpenSection<PriceSection>>>,
     pub(crate) live: Arc<LiveSet>,
     pub(crate) patches: PatchStack,
     /// Derived from `patches`.
     overlay: Arc<ColumnOverlay>,
     scalar_overlay: Arc<ScalarOverlay>,
+    /// Present only in the view of one search with price lists.
+    pub(crate) effective_prices: Option<Arc<SegmentPrices>>,
 }
 
 impl SegmentView {
@@ -108,6 +114,8 @@ impl SegmentView {
             patches: PatchStack::default(),
             overlay: Arc::default(),
             scalars,
+            prices: None,
+            effective_prices: None,
             scalar_overlay: Arc::default(),
         }
     }
@@ -147,6 +155,10 @@ impl SegmentView {
     /// `is_prefix`, returns instead those with a longer integer that begins with it.
     pub fn find_scalar_matches(&self, word: &str, is_prefix: bool) -> Vec<ScalarMatch<'_>> {
         find_matches(&self.scalars.reader, &self.scalar_overlay, word, is_prefix)
+    }
+
+    pub(crate) fn get_price_section(&self) -> &PriceSection {
+        &PriceSection::get_section(self).reader
     }
 
     pub fn overlay(&self) -> &ColumnOverlay {
@@ -283,6 +295,7 @@ impl SegmentView {
         self.text = self.text.map_relocated()?;
         self.columns = self.columns.map_relocated()?;
         self.scalars = self.scalars.map_relocated()?;
+        self.prices = self.prices.as_ref().map(OpenSection::map_relocated).transpose()?;
         self.patches.map_relocated_layers();
         Ok(())
     }
@@ -291,6 +304,7 @@ impl SegmentView {
     fn iterate_sections(&self) -> impl Iterator<Item = &Arc<Section>> {
         [&self.documents.section, &self.text.section, &self.columns.section, &self.scalars.section]
             .into_iter()
+            .chain(self.prices.as_ref().map(|prices| &prices.section))
             .chain(self.patches.iterate_layers().map(|(section, _)| section))
     }
 

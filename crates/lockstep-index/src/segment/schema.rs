@@ -58,9 +58,11 @@ impl Schema {
         })
     }
 
-    /// Whether a change to the top-level field `name` can change the text index.
+    /// Whether a change to the top-level field `name` can change the text or the price section,
+    /// which no patch overlays.
     pub fn affects_text(&self, name: &str) -> bool {
         self.settings.is_searchable(name)
+            || self.settings.price_list_format.as_ref().is_some_and(|it| it.reads_field(name))
             || self.settings.searchable_attributes.iter().any(|path| is_path_within(path, name))
     }
 
@@ -91,6 +93,7 @@ impl Schema {
                 &settings.localized_attributes,
                 settings.version_attribute.as_ref().filter(|name| !settings.is_searchable(name)),
                 TokenizerOptions::from(settings),
+                &settings.price_list_format,
             )
         });
         left == right
@@ -105,9 +108,15 @@ impl Schema {
                 &settings.sortable_attributes,
                 &settings.distinct_attribute,
                 rules.filter_map(RankingRule::attribute).collect::<BTreeSet<_>>(),
+                (settings.price_list_format.is_some(), settings.price_list_index.is_some()),
             )
         });
         left == right
+    }
+
+    /// Whether segments have a price section. It is rebuilt with the text or the columns.
+    pub fn has_price_section(&self) -> bool {
+        self.settings.price_list_format.is_some() || self.settings.price_list_index.is_some()
     }
 }
 

@@ -44,10 +44,7 @@ impl FilterableRule {
 
     pub fn features(&self) -> FilterableFeatures {
         match self {
-            Self::Field(_) => FilterableFeatures {
-                facet_search: true,
-                filter: FilterFeatures { equality: true, comparison: true },
-            },
+            Self::Field(_) => FilterableFeatures::ALL,
             Self::Patterns { features, .. } => *features,
         }
     }
@@ -61,6 +58,9 @@ pub struct FilterableFeatures {
 }
 
 impl FilterableFeatures {
+    pub(super) const ALL: Self =
+        Self { facet_search: true, filter: FilterFeatures { equality: true, comparison: true } };
+
     pub fn is_filterable(&self) -> bool {
         self.filter.equality || self.filter.comparison
     }

@@ -3,6 +3,7 @@
 mod attributes;
 mod locale;
 mod patch;
+mod price_list_format;
 mod ranking_rule;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use attributes::*;
 pub use locale::{Locale, LocalizedRule};
 pub use patch::{SETTING_NAMES, SettingsPatch};
+pub use price_list_format::PriceListFormat;
 pub use ranking_rule::RankingRule;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,12 @@ pub struct Settings {
     /// The attribute whose number or time orders the writes to a document.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version_attribute: Option<String>,
+    /// Makes the documents of this index the rows of price lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub price_list_format: Option<PriceListFormat>,
+    /// The uid of the index whose lists apply to the searches of this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub price_list_index: Option<String>,
 }
 
 impl Default for Settings {
@@ -75,6 +83,8 @@ impl Default for Settings {
             part_number_attributes: Vec::new(),
             localized_attributes: None,
             version_attribute: None,
+            price_list_format: None,
+            price_list_index: None,
         }
     }
 }
@@ -118,8 +128,11 @@ impl Settings {
     pub fn get_searchable_rank(&self, path: &str) -> Option<usize> {
         // The version changes with every write, and nobody searches for it.
         let is_version = self.version_attribute.as_deref() == Some(path);
-        let covers_path =
-            |attribute: &String| attribute == "*" && !is_version || is_path_within(path, attribute);
+        // The text of a price row would take more space than the row.
+        let is_in_wildcard = !is_version && self.price_list_format.is_none();
+        let covers_path = |attribute: &String| {
+            attribute == "*" && is_in_wildcard || is_path_within(path, attribute)
+        };
         self.searchable_attributes.iter().position(covers_path)
     }
 
@@ -148,8 +161,12 @@ impl Settings {
 
     /// The features of the first filterable rule that matches the dotted `path`.
     pub fn get_filterable_features(&self, path: &str) -> Option<FilterableFeatures> {
-        let rule = self.filterable_attributes.iter().find(|rule| rule.matches_path(path))?;
-        Some(rule.features())
+        match self.filterable_attributes.iter().find(|rule| rule.matches_path(path)) {
+            Some(rule) => Some(rule.features()),
+            None => {
+                (self.get_implied_filterable() == Some(path)).then_some(FilterableFeatures::ALL)
+            }
+        }
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ErrorCode, is_valid_index_uid};
 use serde_json::{Map, Value, json};
 
-use super::{FacetOrder, MinWordSizeForTypos, RankingRule, Settings};
+use super::{FacetOrder, MinWordSizeForTypos, PriceListFormat, RankingRule, Settings};
 use crate::limits::{MAX_ATTRIBUTE_LIST_LENGTH, MAX_SETTINGS_BYTES, MAX_WILDCARD_PATTERN_COUNT};
 use crate::payload::parse_json_payload;
 
@@ -49,10 +49,13 @@ define_settings! {
     "chat" => FeatureNotSupported,
     "partNumberAttributes" => InvalidSettingsPartNumberAttributes,
     "versionAttribute" => InvalidSettingsVersionAttribute,
+    "priceListFormat" => InvalidSettingsPriceListFormat,
+    "priceListIndex" => InvalidSettingsPriceListIndex,
 }
 
 /// The settings that version 1 lacks, each with the cluster version that introduced it.
-const ADDED_SETTINGS: &[(&str, u32)] = &[("versionAttribute", 2)];
+const ADDED_SETTINGS: &[(&str, u32)] =
+    &[("versionAttribute", 2), ("priceListFormat", 4), ("priceListIndex", 4)];
 
 /// Objects whose fields are patched one by one. Every other value is replaced as a whole.
 const MERGED_OBJECT_NAMES: [&str; 5] =
@@ -243,7 +246,8 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
         |cause: &str| Err(ApiError::new(code, format!("Invalid value at `.{name}`: {cause}")));
     let word_sizes = &value["minWordSizeForTypos"];
     // serde would read an array as the fields of a struct, in order.
-    if MERGED_OBJECT_NAMES.contains(&name) && (value.is_array() || word_sizes.is_array()) {
+    let is_object = MERGED_OBJECT_NAMES.contains(&name) || name == "priceListFormat";
+    if is_object && (value.is_array() || word_sizes.is_array()) {
         return reject("expected an object, but found an array");
     }
 
@@ -261,6 +265,12 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     }
     if settings.version_attribute.as_ref().is_some_and(|name| name.is_empty() || name == "*") {
         return reject("expected the name of one attribute");
+    }
+    if let Some(Err(cause)) = settings.price_list_format.as_ref().map(PriceListFormat::validate) {
+        return reject(&cause);
+    }
+    if settings.price_list_index.as_ref().is_some_and(|uid| !is_valid_index_uid(uid)) {
+        return reject("expected the uid of an index");
     }
     let has_rule = |rule| settings.ranking_rules.contains(&rule);
     if has_rule(RankingRule::Attribute)

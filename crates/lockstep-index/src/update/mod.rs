@@ -11,6 +11,7 @@ mod key_case;
 mod keyed_payload;
 mod late_selection;
 mod preparation;
+mod price_rows;
 mod rebase;
 mod reindex;
 mod resolution;

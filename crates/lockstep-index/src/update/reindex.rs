@@ -7,6 +7,7 @@ use std::sync::Arc;
 use croaring::Bitmap;
 use lockstep_types::ApiError;
 
+use super::price_rows::check_stored_rows;
 use crate::merge::pin_merge_inputs;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
@@ -107,6 +108,11 @@ pub(super) fn update_settings(
     prepared: Option<&PreparedSettings>,
 ) -> Result<bool, TaskError> {
     let schema = derive_schema(index, patch, prepared)?;
+    if let Some(format) = &schema.settings.price_list_format
+        && index.settings().price_list_format.as_ref() != Some(format)
+    {
+        check_stored_rows(index, format)?;
+    }
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));

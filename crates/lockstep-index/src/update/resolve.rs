@@ -6,6 +6,7 @@ use croaring::Bitmap;
 use lockstep_types::{ApiError, ErrorCode};
 
 use super::change::{DocumentChange, Rows};
+use super::price_rows::check_written_row;
 use super::resolution::{NewDocument, Resolution, Target};
 use crate::detached_filter::build_filter_segment;
 use crate::filter::{Filter, parse_deletion_filter};
@@ -281,7 +282,9 @@ impl<'a> Resolver<'a> {
             let error = ApiError::new(ErrorCode::InvalidDocumentVersion, message);
             return Err(ResolveError::Rejected(Some(row), error));
         }
-        decision.map_err(|error| ResolveError::Rejected(Some(row), error))
+        decision
+            .and_then(|decision| check_written_row(self.index, id, decision, (document, result)))
+            .map_err(|error| ResolveError::Rejected(Some(row), error))
     }
 
     pub fn resolve_deletion(
@@ -291,7 +294,8 @@ impl<'a> Resolver<'a> {
         result: &mut WriteResult,
     ) -> Result<Decision, ApiError> {
         let write = self.change.versions.create_deletion(&self.rules);
-        self.rules.resolve_write(id, stored, &[write], result)
+        let decision = self.rules.resolve_write(id, stored, &[write], result)?;
+        check_written_row(self.index, id, decision, ("", result))
     }
 
     fn get_stored_id<'b>(&self, document: &'b str) -> &'b str {

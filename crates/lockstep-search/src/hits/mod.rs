@@ -73,7 +73,7 @@ impl<'a> HitWriter<'a> {
     /// Appends `hit` to an array.
     pub fn write_hit(&mut self, hit: &RankedHit, output: &mut Vec<u8>) -> Result<(), ApiError> {
         let document = self.index.segments()[hit.segment]
-            .read_document(hit.ordinal, &mut self.document_buffer);
+            .read_priced_document(hit.ordinal, &mut self.document_buffer);
         let traversal_count =
             u64::from(self.formatter.is_some()) + u64::from(self.position_collector.is_some());
         let byte_units = READ_BYTE_UNITS + traversal_count * TRAVERSED_BYTE_UNITS;
@@ -116,4 +116,5 @@ impl<'a> HitWriter<'a> {
 pub(crate) fn may_have_path(index: &IndexView, path: &str) -> bool {
     let mut ends = path.match_indices('.').map(|(end, _)| end).chain([path.len()]);
     ends.any(|end| index.field_distribution().contains_key(&path[..end]))
+        || index.get_priced_attribute() == Some(path)
 }

@@ -65,7 +65,7 @@ impl<'a> TextSearch<'a> {
         decider: &Decider,
         work: &WorkContext,
     ) -> Result<Self, ApiError> {
-        let (settings, Restrictions { filter: tenant_filter, excluded }) =
+        let (settings, Restrictions { filter: tenant_filter, excluded, .. }) =
             (index.settings(), request.restrictions);
         check_searchable(settings, request.attributes_to_search_on.unwrap_or_default())?;
         let document_count = index.get_global_totals().document_count;

@@ -3,6 +3,7 @@
 mod documents;
 mod facet_search;
 mod multi_search;
+mod price_lists;
 mod restrictions;
 mod search;
 mod values;
@@ -13,6 +14,7 @@ use lockstep_parameters::{Fields, Parameters};
 use lockstep_types::{ErrorCode, TaskUid};
 pub(crate) use multi_search::Federation;
 pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
+pub use price_lists::{PriceAccess, PriceLists};
 pub use restrictions::{ExcludedAttributes, Restrictions};
 pub use search::SearchRequest;
 pub(crate) use search::{HitOptions, MatchingStrategy, Pagination};

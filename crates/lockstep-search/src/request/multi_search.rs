@@ -1,5 +1,6 @@
 //! The parameters of a multi-search.
 
+use itertools::Itertools;
 use lockstep_parameters::{Fields, Members, Parameters, Rejection, parse_body};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
@@ -81,7 +82,22 @@ impl MultiSearchRequest {
             combined.min_task_timeout_ms =
                 combined.min_task_timeout_ms.max(other.min_task_timeout_ms);
         }
+        if request.federation.is_some() {
+            request.check_price_lists()?;
+        }
         Ok(request)
+    }
+
+    /// A federation has each document once, and so needs one price for it.
+    fn check_price_lists(&self) -> Result<(), ApiError> {
+        let pairs = self.queries.iter().map(|it| (&it.index_uid, &it.request.price_lists));
+        let Some(uid) = pairs.unique().map(|(uid, _)| uid).duplicates().next() else {
+            return Ok(());
+        };
+        let message = format!(
+            "Inside `.queries`: A federation needs the same `priceLists` in all queries of the index `{uid}`."
+        );
+        Err(ApiError::new(InvalidSearchPriceLists, message))
     }
 }
 

@@ -8,6 +8,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::PriceAccess;
 use super::values::SortCriterion;
 
 /// No answer may depend on a document outside `filter`, or on the value of an excluded attribute.
@@ -17,6 +18,7 @@ pub struct Restrictions {
     /// The tenant's filter alone. The `filter` of a restricted request includes it.
     pub(crate) filter: Option<Filter>,
     pub(crate) excluded: ExcludedAttributes,
+    pub(crate) prices: PriceAccess,
 }
 
 impl Restrictions {
@@ -26,7 +28,7 @@ impl Restrictions {
     /// from an empty list of tenants, and ignoring it would show the documents of all of them.
     pub fn new(filter: Option<&Value>, excluded: ExcludedAttributes) -> Result<Self, ApiError> {
         let code = ErrorCode::InvalidSearchFilter;
-        let Some(filter) = filter else { return Ok(Self { filter: None, excluded }) };
+        let Some(filter) = filter else { return Ok(Self { excluded, ..Self::default() }) };
         if Filter::has_empty_part(filter) {
             let message = "The filter of the tenant token is empty, or contains an empty string or \
                            list. Omit `filter` to allow every document.";
@@ -35,12 +37,21 @@ impl Restrictions {
         let filter = Filter::from_json(filter, code)?;
         // The holder of a key can sign a token with any filter.
         filter.iter().try_for_each(|filter| excluded.check_filter(filter, code))?;
-        Ok(Self { filter, excluded })
+        Ok(Self { filter, excluded, ..Self::default() })
     }
 
     /// Adds the token's own `excludeAttributes`, which its filter may name.
     pub fn exclude_attributes(&mut self, patterns: Arc<[String]>) {
         self.excluded.add_patterns(patterns);
+    }
+
+    /// Sets the lists that apply, and those that a request may name. The tenant's filter keeps
+    /// reading stored prices.
+    pub fn restrict_prices(&mut self, prices: PriceAccess) {
+        if prices.has_lists() {
+            self.filter = self.filter.take().map(Filter::ignore_price_lists);
+        }
+        self.prices = prices;
     }
 
     /// Returns the request's own `filter` combined with the tenant's.

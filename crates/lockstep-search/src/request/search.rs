@@ -11,7 +11,7 @@ use lockstep_types::ErrorCode::*;
 use serde::{Deserialize, Serialize};
 
 use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
-use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, Restrictions};
+use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, PriceLists, Restrictions};
 
 /// Longest `q`.
 const MAX_QUERY_BYTES: usize = 16 << 10;
@@ -27,6 +27,8 @@ pub struct SearchRequest {
     /// Includes `restrictions.filter`.
     pub(crate) filter: Option<Filter>,
     pub(crate) restrictions: Restrictions,
+    /// The parameter alone. `restrictions` has the lists of the key and the token.
+    pub(crate) price_lists: PriceLists,
     pub(crate) sort: Vec<SortCriterion>,
     pub(crate) distinct: Option<String>,
     pub(crate) facets: Option<Vec<String>>,
@@ -99,6 +101,11 @@ impl SearchRequest {
             && self.locales == other.locales
     }
 
+    /// Whether the answer may depend on a price index.
+    pub fn has_price_lists(&self) -> bool {
+        !self.price_lists.is_empty() || self.restrictions.prices.has_lists()
+    }
+
     /// Applies the tenant's filter, and refuses parameters that name an excluded attribute.
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
         let excluded = &restrictions.excluded;
@@ -136,6 +143,8 @@ impl Parameters for SearchRequest {
         fields.add_with("attributesToSearchOn", &mut self.attributes_to_search_on, InvalidSearchAttributesToSearchOn, check_names);
         fields.add_with("rankingScoreThreshold", &mut self.score_threshold, InvalidSearchRankingScoreThreshold, check_threshold)
             .describe("From 0 to 1.");
+        fields.add_with("priceLists", &mut self.price_lists, InvalidSearchPriceLists, |lists: Option<_>| Ok(lists.unwrap_or_default()))
+            .describe("The lists of `priceListIndex` whose prices replace the stored ones. The first with a matching row decides.");
         self.hit_options.declare_fields(fields);
         self.freshness.declare_fields(fields);
         fields.add_unsupported(&[

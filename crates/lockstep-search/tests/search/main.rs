@@ -16,6 +16,8 @@ mod nested_numbers;
 mod parameters;
 mod part_number_typing;
 mod part_numbers;
+mod price_model;
+mod price_properties;
 mod query_limits;
 mod query_rules;
 mod relevance_cases;

@@ -24,6 +24,7 @@ mod import_sheet_values;
 mod import_workbooks;
 mod limits;
 mod openapi;
+mod price_lists;
 mod reads;
 mod support;
 mod tasks;

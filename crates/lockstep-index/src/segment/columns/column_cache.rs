@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use croaring::Bitmap;
 
-use super::rows::{RangeTableCache, RowSetCache, SummaryCache};
+use super::prices::NetCandidates;
+use super::rows::{LaneFactors, LaneNumbers, RangeTableCache, RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::segment::LiveSetId;
@@ -65,6 +66,11 @@ pub(super) struct ColumnCaches {
     pub row_sets: RowSetCache,
     pub range_tables: RangeTableCache,
     pub summaries: SummaryCache,
+    /// By the hash of the net rows, and by the key of the factor rows.
+    pub net_candidates: SectionCache<u128, NetCandidates>,
+    pub lane_factors: SectionCache<CacheKey, Option<Arc<LaneFactors>>>,
+    /// By the index of the lane.
+    pub lane_numbers: SectionCache<usize, LaneNumbers>,
 }
 
 impl ColumnCaches {

@@ -35,6 +35,7 @@ impl Settings {
         let paths = patterns.chain(&self.sortable_attributes).chain(&self.distinct_attribute);
         paths
             .map(String::as_str)
+            .chain(self.get_implied_filterable())
             .chain(self.ranking_rules.iter().filter_map(RankingRule::attribute))
     }
 

@@ -21,6 +21,8 @@ pub struct FacetCounts<'a> {
     pub(super) columns: Vec<ColumnCounts<'a>>,
     /// The largest number of any column whose counts end early.
     pub(super) maximum: Option<Number>,
+    /// An effective price up to which the counts have as many values as are needed.
+    pub(super) price_bound: Option<f64>,
 }
 
 impl<'a> FacetCounts<'a> {
@@ -76,14 +78,16 @@ impl<'a> FacetCounts<'a> {
 
     /// Returns the smallest and the largest of the numbers and numeric strings.
     pub fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
-        let numbers = self.columns.iter().flat_map(|ColumnCounts { column, counts }| {
-            let end_code = column.get_numeric_codes().end;
+        let numbers = self.columns.iter().flat_map(|ColumnCounts { source, counts }| {
+            let end_code = match source {
+                ValueSource::Column(column) => column.get_numeric_codes().end,
+                ValueSource::Numbers(_) => u32::MAX,
+            };
             let numeric = &counts[..counts.partition_point(|&(code, _)| code < end_code)];
-            numeric
-                .first()
-                .into_iter()
-                .chain(numeric.last())
-                .map(|&(code, _)| column.get_number(code))
+            numeric.first().into_iter().chain(numeric.last()).map(move |&(code, _)| match source {
+                ValueSource::Column(column) => column.get_number(code),
+                ValueSource::Numbers(numbers) => numbers[code as usize],
+            })
         });
         numbers.clone().min().zip(numbers.chain(self.maximum).max())
     }
@@ -91,13 +95,26 @@ impl<'a> FacetCounts<'a> {
 
 /// The values that the candidates have in one column, ascending, with their document counts.
 pub(super) struct ColumnCounts<'a> {
-    column: Column<'a>,
+    source: ValueSource<'a>,
     counts: Vec<(u32, u32)>,
+}
+
+enum ValueSource<'a> {
+    Column(Column<'a>),
+    /// JSON numbers that no column has. The code of each is its index.
+    Numbers(Vec<Number>),
 }
 
 impl<'a> ColumnCounts<'a> {
     pub fn new(column: Column<'a>, counts: Vec<(u32, u32)>) -> Self {
-        Self { column, counts }
+        Self { source: ValueSource::Column(column), counts }
+    }
+
+    /// `numbers` ascend, and each occurs once for each document.
+    pub fn from_numbers(numbers: &[Number]) -> Self {
+        let runs = (0..).zip(numbers.chunk_by(PartialEq::eq));
+        let (numbers, counts) = runs.map(|(code, run)| (run[0], (code, run.len() as u32))).unzip();
+        Self { source: ValueSource::Numbers(numbers), counts }
     }
 
     /// `tallies` has the count of each code.
@@ -109,7 +126,7 @@ impl<'a> ColumnCounts<'a> {
             length += usize::from(count > 0);
         }
         counts.truncate(length);
-        Self { column: column.clone(), counts }
+        Self::new(column.clone(), counts)
     }
 }
 
@@ -143,27 +160,37 @@ fn compare_texts(left: &[u8], right: &[u8]) -> Ordering {
 }
 
 struct Cursor<'a, 'c> {
-    column: &'c Column<'a>,
+    source: &'c ValueSource<'a>,
     /// The remaining codes, of which the first has `value`.
     counts: &'c [(u32, u32)],
     value: RawValue<'a>,
 }
 
 impl<'a, 'c> Cursor<'a, 'c> {
-    fn new(ColumnCounts { column, counts }: &'c ColumnCounts<'a>) -> Option<Self> {
-        Some(Self { column, counts, value: read_value(column, counts.first()?.0) })
+    fn new(ColumnCounts { source, counts }: &'c ColumnCounts<'a>) -> Option<Self> {
+        Some(Self { source, counts, value: read_value(source, counts.first()?.0) })
     }
 
     /// Returns `false` at the end.
     #[inline]
     fn advance(&mut self) -> bool {
         self.counts = &self.counts[1..];
-        self.counts.first().map(|&(code, _)| self.value = read_value(self.column, code)).is_some()
+        self.counts.first().map(|&(code, _)| self.value = read_value(self.source, code)).is_some()
     }
 }
 
 #[inline]
-fn read_value<'a>(column: &Column<'a>, code: u32) -> RawValue<'a> {
+fn read_value<'a>(source: &ValueSource<'a>, code: u32) -> RawValue<'a> {
+    let column = match source {
+        ValueSource::Column(column) => column,
+        ValueSource::Numbers(numbers) => {
+            return RawValue {
+                number: Some(numbers[code as usize]),
+                normalized: &[],
+                original: &[],
+            };
+        }
+    };
     let [normalized, original] = column.get_texts(code);
     let number = column.get_numeric_codes().contains(&code).then(|| column.get_number(code));
     RawValue { number, normalized, original }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use croaring::Bitmap;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use smallvec::SmallVec;
 
 use super::layer::Layer;
@@ -59,6 +59,7 @@ impl<'a> Scope<'a> {
             document_count: self.get_document_count(),
             lane: segment.and_then(|it| Lane::find(it.columns(), it.overlay(), path)),
             restriction: None,
+            prices: None,
         }
     }
 }
@@ -76,15 +77,43 @@ pub struct FieldView<'a> {
     pub(super) lane: Option<Lane<'a>>,
     /// Applies to facets and sort keys.
     pub(super) restriction: Option<Box<ElementRestriction<'a>>>,
+    /// Present if price lists replace the values. The view then has no run.
+    pub(super) prices: Option<Box<PricedField<'a>>>,
 }
 
 impl<'a> FieldView<'a> {
+    /// Opens the values that a search sees, which are effective prices if price lists apply.
     pub fn new(segment: &'a SegmentView, path: &str) -> Self {
+        let Some(prices) = PricedField::find(segment, path) else {
+            return Self::open_stored(segment, path);
+        };
+        let (layers, document_count) = (Vec::new(), segment.document_count());
+        Self {
+            layers,
+            base: None,
+            document_count,
+            lane: None,
+            restriction: None,
+            prices: Some(prices),
+        }
+    }
+
+    pub(crate) fn open_stored(segment: &'a SegmentView, path: &str) -> Self {
         Scope::from_segment(segment).open_field(ColumnKind::Values, path)
     }
 
     /// Iterates over the numbers, strings and booleans of a document in ascending order.
     pub fn iterate_values(&self, ordinal: u32) -> impl Iterator<Item = ColumnValue<'a>> {
+        match &self.prices {
+            Some(prices) => Either::Left(prices.iterate_values(ordinal)),
+            None => Either::Right(self.iterate_column_values(ordinal)),
+        }
+    }
+
+    pub(super) fn iterate_column_values(
+        &self,
+        ordinal: u32,
+    ) -> impl Iterator<Item = ColumnValue<'a>> {
         self.get_column(self.find_run(ordinal)).into_iter().flat_map(move |column| {
             let codes = column.open_forward().iterate_codes(ordinal);
             codes.filter(|&code| code >= FIRST_VALUE_CODE).map(|code| column.get_value(code))
@@ -93,6 +122,9 @@ impl<'a> FieldView<'a> {
 
     /// Returns the documents of `universe` that have one of `values` in any spelling.
     pub fn find_documents(&self, values: &[ColumnValue<'_>], universe: &Bitmap) -> Bitmap {
+        if let Some(prices) = &self.prices {
+            return prices.find_documents(values, universe);
+        }
         let codes = self.resolve_codes(|column| {
             CodeSet::new(column, values.iter().map(|&value| column.find_value(value))).into()
         });
@@ -101,6 +133,9 @@ impl<'a> FieldView<'a> {
 
     /// Whether one of `documents` has the field, with any value.
     pub fn exists_in(&self, documents: &Bitmap) -> bool {
+        if let Some(prices) = &self.prices {
+            return prices.exists_in(documents);
+        }
         self.iterate_runs().any(|(run, column)| {
             let is_current = |ordinal| self.find_run(ordinal) == run;
             let postings = column.find_postings(0..column.get_code_count());
@@ -118,7 +153,8 @@ impl<'a> FieldView<'a> {
     }
 
     pub fn is_multi_valued(&self) -> bool {
-        self.iterate_runs().any(|(_, column)| column.layout().forward.is_multi_valued())
+        let stored = self.prices.as_ref().map_or(self, |prices| &prices.stored);
+        stored.iterate_runs().any(|(_, column)| column.layout().forward.is_multi_valued())
     }
 
     pub(crate) fn resolve_codes(&self, resolve: impl Fn(&Column<'a>) -> Arc<CodeSet>) -> RunCodes {
@@ -402,5 +438,7 @@ pub fn list_column_paths<'a>(
         let paths = columns.get_table().iterate_paths(ColumnKind::Values, prefix).map(|it| it.1);
         paths.filter(move |path| name.is_none_or(|name| get_top_level_name(path) == name))
     });
-    lists.kmerge().dedup()
+    // Net rows can give documents an attribute that none has stored.
+    let priced = segment.effective_prices.as_ref().map(|prices| prices.get_attribute());
+    lists.kmerge().merge(priced.filter(|path| path.starts_with(prefix))).dedup()
 }

@@ -9,6 +9,7 @@ use lockstep_codec::bitsets::contains_bit;
 
 use super::count::{Decomposition, adjust_counts, count_documents, count_ordinals};
 use super::field::subtract_all;
+use super::prices::Candidates;
 use super::rows::{
     Histogram, Lane, LaneFacet, LaneSet, RowMatches, SummarySource, add_documents, count_interval,
     find_summary,
@@ -151,7 +152,8 @@ impl<'a> MatchSet<'a> {
         (path, codes): (&str, &RunCodes),
         outputs: &MatchOutputs<'_>,
     ) -> Option<Self> {
-        let (facets, field) = (outputs.list_lane_facets(segment), FieldView::new(segment, path));
+        let (facets, field) =
+            (outputs.list_lane_facets(segment), FieldView::open_stored(segment, path));
         let counts = (facets.len() == outputs.facets.len())
             .then(|| count_interval(segment, (&field, codes), &facets))??;
         let codes = codes.clone();
@@ -205,9 +207,10 @@ impl<'a> MatchSet<'a> {
             _ if count == 0 => return Vec::new(),
             (None, Some(rows)) => return rows.list_ordinals(count),
             (_, Some(rows)) if self.count <= count as u64 => return rows.list_ordinals(count),
-            (Some(&(field, direction)), Some(rows)) => {
-                field.lane.and_then(|lane| rows.select_first(lane, direction, count))
-            }
+            (Some(&(field, direction)), Some(rows)) => match &field.prices {
+                Some(prices) => Some(prices.select_top(Candidates::Rows(rows), direction, count)),
+                None => field.lane.and_then(|lane| rows.select_first(lane, direction, count)),
+            },
             (_, None) => None,
         };
         let Some(ordinals) = first else {
@@ -273,7 +276,11 @@ impl<'a> MatchSet<'a> {
         value_limit: Option<usize>,
         output: &mut FacetCounts<'a>,
     ) {
-        if self.count == 0 || !field.has_column() {
+        if let Some(prices) = field.prices.as_ref().filter(|_| self.count > 0) {
+            let candidates = (self.rows.as_ref().map(Candidates::Rows))
+                .unwrap_or_else(|| Candidates::Documents(self.get_documents()));
+            return prices.count_facet(candidates, value_limit, output);
+        } else if self.count == 0 || !field.has_column() {
             return;
         }
         if let Some(restriction) = &field.restriction {
@@ -373,7 +380,7 @@ impl<'a> MatchSet<'a> {
             is_candidate,
             &mut budget,
         )?;
-        let bounds = FacetCounts { columns: last, maximum: None }.get_numeric_bounds();
+        let bounds = FacetCounts { columns: last, ..FacetCounts::default() }.get_numeric_bounds();
         Some((first, bounds.map(|(_, maximum)| maximum)))
     }
 }

@@ -8,6 +8,7 @@ use croaring::Bitmap;
 use super::batches::visit_batches;
 use super::forward::CodeIterator;
 use super::layout::FIRST_VALUE_CODE;
+use super::prices::{Candidates, PriceBound};
 use super::{CodeSet, Column, FieldView, RunCodes, SortDirection, SortKey, compact_ordinals};
 use lockstep_codec::packed::find_partition_point;
 
@@ -20,31 +21,44 @@ const MAX_TIE_RATIO: usize = 64;
 const MEMBERSHIP_COST: usize = 8;
 
 /// The documents of one segment that sort no later than some key.
-pub struct SortBound<'a> {
-    field: &'a FieldView<'a>,
-    codes: RunCodes,
+pub struct SortBound<'a>(BoundKind<'a>);
+
+enum BoundKind<'a> {
+    Codes(&'a FieldView<'a>, RunCodes),
+    Price(PriceBound<'a>),
 }
 
 impl SortBound<'_> {
     /// Their expected number.
     pub fn estimate_matches(&self) -> u64 {
-        self.field.estimate_matches(&self.codes) as u64
+        match &self.0 {
+            BoundKind::Codes(field, codes) => field.estimate_matches(codes) as u64,
+            BoundKind::Price(bound) => bound.estimate_matches() as u64,
+        }
     }
 
     pub fn select_documents(&self, universe: &Bitmap) -> Bitmap {
-        self.field.select_documents(&self.codes, universe)
+        match &self.0 {
+            BoundKind::Codes(field, codes) => field.select_documents(codes, universe),
+            BoundKind::Price(bound) => bound.select_documents(universe),
+        }
     }
 
     pub fn retain_matches(&self, ordinals: &mut Vec<u32>) {
-        let length = self.field.retain_matches(&self.codes, ordinals);
-        ordinals.truncate(length);
+        match &self.0 {
+            BoundKind::Codes(field, codes) => {
+                let length = field.retain_matches(codes, ordinals);
+                ordinals.truncate(length);
+            }
+            BoundKind::Price(bound) => bound.retain_matches(ordinals),
+        }
     }
 }
 
 /// The search for the first documents in the order of a field, across runs and segments.
 pub struct TopSelection<'a> {
-    count: usize,
-    direction: SortDirection,
+    pub(super) count: usize,
+    pub(super) direction: SortDirection,
     keep_ties: bool,
     /// Upper bounds on the keys of the first `count` documents found so far.
     key_bounds: BinaryHeap<SortKey<'a>>,
@@ -69,7 +83,12 @@ impl<'a> TopSelection<'a> {
         self.key_bounds.len() < self.count || Some(&key) <= self.key_bounds.peek()
     }
 
-    fn record_documents(&mut self, key_bound: SortKey<'a>, document_count: usize) {
+    /// Returns a key that the first `count` documents reach, if that many were found.
+    pub(super) fn get_last_key(&self) -> Option<SortKey<'a>> {
+        self.key_bounds.peek().copied().filter(|_| self.key_bounds.len() >= self.count)
+    }
+
+    pub(super) fn record_documents(&mut self, key_bound: SortKey<'a>, document_count: usize) {
         for _ in 0..document_count.min(self.count) {
             self.key_bounds.push(key_bound);
             if self.key_bounds.len() > self.count {
@@ -253,12 +272,18 @@ impl<'a> FieldView<'a> {
         {
             return restriction.get_sort_key(ordinal, direction);
         }
-        let column = self.get_column(self.find_run(ordinal));
-        column.map_or(SortKey::Missing, |column| column.get_sort_key(ordinal, direction))
+        match (self.get_column(self.find_run(ordinal)), &self.prices) {
+            (Some(column), _) => column.get_sort_key(ordinal, direction),
+            (None, Some(prices)) => prices.get_sort_key(ordinal, direction),
+            (None, None) => SortKey::Missing,
+        }
     }
 
     /// Starts loading the first value of each of `ordinals`, so that their cache misses overlap.
     pub fn prefetch_values(&self, ordinals: &[u32]) {
+        if let Some(prices) = &self.prices {
+            return prices.prefetch_values(ordinals);
+        }
         let mut codes = Vec::new();
         for (column, ordinals) in self.split_by_run(ordinals) {
             codes.clear();
@@ -271,15 +296,18 @@ impl<'a> FieldView<'a> {
     }
 
     /// Returns a condition that every document satisfies whose sort key is at most `key`, or `None`
-    /// if every key is. It is exact unless only some elements count.
+    /// if every key is. It is exact unless only some elements count, or price lists apply.
     pub fn resolve_bound(
         &'a self,
         key: SortKey<'_>,
         direction: SortDirection,
     ) -> Option<SortBound<'a>> {
+        if let Some(prices) = &self.prices {
+            return Some(SortBound(BoundKind::Price(PriceBound::new(prices, key)?)));
+        }
         let resolve = |column: &Column| column.find_prefix(direction, |other| other <= key).into();
         (key != SortKey::Missing)
-            .then(|| SortBound { field: self, codes: self.resolve_codes(resolve) })
+            .then(|| SortBound(BoundKind::Codes(self, self.resolve_codes(resolve))))
     }
 
     /// Returns the `candidates` that have a value and whose sort key satisfies `is_before`, which
@@ -290,6 +318,9 @@ impl<'a> FieldView<'a> {
         is_before: impl Fn(SortKey<'_>) -> bool,
         candidates: &Bitmap,
     ) -> Bitmap {
+        if let Some(prices) = &self.prices {
+            return prices.select_prefix(direction, &is_before, candidates);
+        }
         let find_prefix = |column: &Column| column.find_prefix(direction, &is_before);
         let codes = self.resolve_codes(|column| find_prefix(column).into());
         let Some(restriction) = &self.restriction else {
@@ -316,6 +347,12 @@ impl<'a> FieldView<'a> {
     ) -> Option<Bitmap> {
         if self.restriction.is_some() {
             return None;
+        } else if let Some(prices) = &self.prices {
+            return Some(Bitmap::of(&prices.select_top(
+                Candidates::Documents(candidates),
+                direction,
+                count,
+            )));
         }
         let selection = &mut TopSelection::new(count, direction, false);
         let candidate_count = candidates.cardinality() as usize;
@@ -356,6 +393,19 @@ impl<'a> FieldView<'a> {
     /// Returns `None` after `budget` postings, or if too few of those documents have a value.
     /// Each of those documents has a code in the range that `get_bounds` returns for its run.
     pub(crate) fn traverse_top(
+        &self,
+        selection: &mut TopSelection<'a>,
+        budget: usize,
+        get_bounds: impl Fn(usize) -> Range<u32>,
+        retain: impl Fn(&mut [u32]) -> usize,
+    ) -> Option<Bitmap> {
+        match &self.prices {
+            Some(prices) => prices.traverse_top(selection, budget, &retain),
+            None => self.traverse_columns(selection, budget, get_bounds, retain),
+        }
+    }
+
+    pub(super) fn traverse_columns(
         &self,
         selection: &mut TopSelection<'a>,
         mut budget: usize,

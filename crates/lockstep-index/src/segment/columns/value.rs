@@ -60,9 +60,17 @@ impl Number {
                 residual = (integer - nearest as i128) as i16;
             }
         }
-        let bits = nearest.to_bits();
-        let ordered_bits = if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits };
-        Some(Self { ordered_bits, residual })
+        Some(Self { residual, ..Self::from_f64(nearest) })
+    }
+
+    /// `number` is finite, and not negative zero.
+    #[inline]
+    pub(crate) fn from_f64(number: f64) -> Self {
+        let bits = number.to_bits();
+        Self {
+            ordered_bits: if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits },
+            residual: 0,
+        }
     }
 
     /// Returns the value of a normalized string, if it has only one. A plain decimal such as `1.234`

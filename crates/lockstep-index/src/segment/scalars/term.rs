@@ -148,6 +148,7 @@ impl<'a> ScalarRules<'a> {
         let is_numeric =
             |token: &String| token.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
         let has_terms = settings.searchable_attributes == ["*"]
+            && settings.price_list_format.is_none()
             && !tokens.into_iter().flatten().any(is_numeric);
         has_terms.then_some(Self { settings, primary_key })
     }

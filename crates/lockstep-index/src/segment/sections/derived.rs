@@ -7,7 +7,7 @@ use super::{OpenSection, SectionFormat, SegmentBuilder};
 use crate::segment::{DocumentSource, ReadBuffers, SegmentView};
 use crate::storage::Section;
 
-/// A selection among the derived sections of a segment.
+/// A selection among the derived sections of a segment. The price section is part of every one.
 #[derive(Clone, Copy)]
 pub(crate) struct DerivedSections {
     /// The text and the scalar section, which divide the searchable values between them.
@@ -20,7 +20,8 @@ impl DerivedSections {
     pub fn find_unreadable(segment: &SegmentView) -> Self {
         Self {
             text: segment.text.has_other_format() || segment.scalars.has_other_format(),
-            columns: segment.columns.has_other_format(),
+            columns: segment.columns.has_other_format()
+                || segment.prices.as_ref().is_some_and(|prices| prices.has_other_format()),
         }
     }
 
@@ -65,6 +66,7 @@ impl SegmentBuilder<'_> {
         if sections.columns {
             segment.columns = self.build_section(&SegmentSource { segment, is_patched: false })?;
         }
+        segment.prices = self.build_price_section(&SegmentSource { segment, is_patched: true })?;
         segment.rebuild_overlay(self.files, self.schema);
         Ok(())
     }

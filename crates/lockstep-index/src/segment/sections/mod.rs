@@ -4,6 +4,7 @@
 mod columns;
 mod derived;
 mod documents;
+mod prices;
 mod scalars;
 mod text;
 mod text_chunks;
@@ -17,6 +18,7 @@ use lockstep_types::IndexFile;
 use lockstep_types::versions::Format;
 
 use super::documents::DocumentStore;
+use super::prices::PriceSection;
 use super::{DocumentSource, IndexDictionary, MergeSource, SegmentView};
 use crate::Blob;
 use crate::columns::Columns;
@@ -124,12 +126,24 @@ impl<'a> SegmentBuilder<'a> {
         })
     }
 
+    fn build_price_section(
+        self,
+        source: &impl DocumentSource,
+    ) -> io::Result<Option<Arc<OpenSection<PriceSection>>>> {
+        self.schema.has_price_section().then(|| self.build_section(source)).transpose()
+    }
+
     pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
-        let ((columns, scalars), (documents, text)) = run_both(
-            || run_both(|| self.build_section(source), || self.build_section(source)),
+        let build_small_sections =
+            || (self.build_section(source), self.build_price_section(source));
+        let ((columns, (scalars, prices)), (documents, text)) = run_both(
+            || run_both(|| self.build_section(source), build_small_sections),
             || run_both(|| self.build_section(source), || self.build_section(source)),
         );
-        Ok(SegmentView::new(documents?, text?, columns?, scalars?))
+        Ok(SegmentView {
+            prices: prices?,
+            ..SegmentView::new(documents?, text?, columns?, scalars?)
+        })
     }
 
     fn merge_section<Reader: SectionFormat>(
@@ -147,12 +161,12 @@ impl<'a> SegmentBuilder<'a> {
     /// Merges one section after the other, which bounds the heap.
     pub fn merge_segments(self, source: &MergeSource) -> io::Result<SegmentView> {
         let (documents, text) = (self.merge_section(source)?, self.merge_section(source)?);
-        Ok(SegmentView::new(
-            documents,
-            text,
-            self.merge_section(source)?,
-            self.merge_section(source)?,
-        ))
+        let (columns, scalars) = (self.merge_section(source)?, self.merge_section(source)?);
+        let prices = self.schema.has_price_section().then(|| self.merge_section(source));
+        Ok(SegmentView {
+            prices: prices.transpose()?,
+            ..SegmentView::new(documents, text, columns, scalars)
+        })
     }
 
     /// Folds the patches of `segment` into its documents and columns. Patches change no text, so
@@ -163,6 +177,7 @@ impl<'a> SegmentBuilder<'a> {
         let (documents, columns) = (self.merge_section(source)?, self.merge_section(source)?);
         Ok(SegmentView {
             live: input.live.clone(),
+            prices: input.prices.clone(),
             ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
         })
     }
@@ -174,6 +189,7 @@ pub(crate) fn estimate_merge_heap(inputs: &[SegmentView], is_fold: bool) -> u64 
     let section_bytes = DocumentStore::estimate_merge_heap(inputs)
         .max(if is_fold { 0 } else { TextReader::estimate_merge_heap(inputs) })
         .max(crate::scalars::ScalarTable::estimate_merge_heap(inputs))
+        .max(PriceSection::estimate_merge_heap(inputs))
         .max(Columns::estimate_merge_heap(inputs));
     document_count * MAP_BYTES_PER_DOCUMENT + section_bytes
 }

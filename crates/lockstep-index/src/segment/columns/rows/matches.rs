@@ -1,11 +1,12 @@
 //! The matching rows of a search.
 
 use itertools::Itertools;
+use lockstep_codec::bitsets::contains_bit;
 use lockstep_codec::row_kernels::{append_selected, count_set_bits};
 
 use super::first_rows::{LaneRows, select_first_rows};
 use super::row_set::{create_live_mask, create_mask};
-use super::{CachedRows, Histogram, Lane, LaneSet, RowBlock, RowSet};
+use super::{CachedRows, Histogram, Lane, LaneSet, LaneTest, RowBlock, RowSet};
 use crate::SegmentView;
 use crate::columns::SortDirection;
 
@@ -68,6 +69,24 @@ impl RowMatches {
             Ok(ordinals) => ordinals,
             Err(lists) => lists.kmerge().take(count).collect(),
         }
+    }
+
+    pub fn contains(&self, ordinal: u32) -> bool {
+        self.parts.iter().any(|(rows, mask)| {
+            rows.ordinals.binary_search(&ordinal).is_ok_and(|row| contains_bit(mask, row as u32))
+        })
+    }
+
+    /// Returns the ascending documents that `test` does not reject, unless its lane was not gathered.
+    pub fn select_possible(&self, test: &LaneTest) -> Option<Vec<u32>> {
+        let mut ordinals = Vec::new();
+        for (rows, mask) in &self.parts {
+            let mut mask = mask.clone();
+            test.retain_possible(rows.columns[test.lane].as_ref()?, &mut mask);
+            append_selected(&rows.ordinals, &mask, &mut ordinals);
+        }
+        ordinals.sort();
+        Some(ordinals)
     }
 
     /// Returns `None` if the lane was not gathered.

@@ -19,7 +19,7 @@ mod lane;
 mod lane_column;
 mod lane_test;
 mod matches;
-
+mod price_lanes;
 mod range_table;
 mod row_set;
 mod summary;
@@ -38,6 +38,7 @@ pub(crate) use self::lane::LaneSet;
 use self::lane_column::LaneColumn;
 pub(crate) use self::lane_test::LaneTest;
 pub(crate) use self::matches::RowMatches;
+pub(super) use self::price_lanes::{LaneFactors, LaneNumbers, ProductTest, iterate_group_paths};
 pub(super) use self::range_table::{RangeTableCache, count_interval};
 pub(crate) use self::row_set::{RowBlock, RowSet};
 pub(super) use self::summary::{

@@ -1,0 +1,154 @@
+//! The live rows of a search's lists in one version of the price index.
+
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
+
+use super::FactorTable;
+use crate::cache::SectionCache;
+use crate::columns::CacheKey;
+use crate::segment::LiveSet;
+use crate::segment::prices::{ListKey, ListRows, PriceSection};
+use crate::{IndexView, PriceListFormat, SegmentView, escape_document_id};
+
+/// The lookups of this many documents overlap their cache misses.
+const PREFETCH_BATCH_LENGTH: usize = 32;
+
+/// The key has the content of the rows, so an entry outlasts merges, and no other rows can reach it.
+static FACTOR_TABLES: LazyLock<SectionCache<CacheKey, FactorTable>> =
+    LazyLock::new(Default::default);
+
+/// The first list wins, and in it the lowest price.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) struct NetPrice {
+    pub list_position: u8,
+    pub price: f64,
+}
+
+/// The net rows of one list in one segment of the price index.
+struct NetPart {
+    list_position: u8,
+    rows: ListRows,
+    /// Absent if every row is live.
+    live: Option<Arc<LiveSet>>,
+}
+
+pub(crate) struct Contract {
+    price_index: Arc<IndexView>,
+    net_parts: Vec<NetPart>,
+    pub factors: Arc<FactorTable>,
+}
+
+fn are_all_live(segment: &SegmentView, ordinals: RangeInclusive<u32>) -> bool {
+    segment.live_count() == segment.document_count() || segment.live().contains_range(ordinals)
+}
+
+/// Returns a hash of the content of the live factor rows, which is independent of their segments.
+fn hash_factors(segment: &SegmentView, rows: &ListRows) -> u64 {
+    match rows.summarize_factors() {
+        (_, 0, _) => 0,
+        (ordinals, _, hash_sum) if are_all_live(segment, ordinals.clone()) => hash_sum,
+        _ => (rows.iterate_factors().filter(|entry| segment.live().contains(entry.ordinal)))
+            .fold(0, |sum, entry| sum.wrapping_add(entry.content_hash)),
+    }
+}
+
+impl Contract {
+    /// `price_index` has `format`. A list without rows matches no document.
+    pub(super) fn new(
+        price_index: &Arc<IndexView>,
+        format: &PriceListFormat,
+        lists: &[String],
+    ) -> Self {
+        let (mut parts, mut hashes) = (Vec::new(), vec![0_u64; lists.len()]);
+        for ((list_position, list), hash) in (0..).zip(lists).zip(&mut hashes) {
+            let key = ListKey::new(&escape_document_id(list));
+            for segment in price_index.segments() {
+                let Some(rows) = segment.get_price_section().find_list(key) else { continue };
+                *hash = hash.wrapping_add(hash_factors(segment, &rows));
+                parts.push((list_position, segment, rows));
+            }
+        }
+        let key = CacheKey::new((format, hashes));
+        let factors = FACTOR_TABLES.get_or_compute(u32::MAX, key, || {
+            let documents = parts.iter().flat_map(|(list_position, segment, rows)| {
+                let ordinals = rows.iterate_factors().map(|entry| entry.ordinal);
+                ordinals.filter(|&ordinal| segment.live().contains(ordinal)).map(|ordinal| {
+                    let mut json = String::new();
+                    segment.load_document(ordinal, &mut json);
+                    (*list_position, json)
+                })
+            });
+            let table = FactorTable::new(key, format, documents);
+            let byte_count = table.count_bytes();
+            (Arc::new(table), byte_count)
+        });
+        let net_parts = parts.into_iter().filter_map(|(list_position, segment, rows)| {
+            let ordinals = rows.get_net_ordinals();
+            let live = (!are_all_live(segment, ordinals.clone())).then(|| segment.live.clone());
+            let is_deleted =
+                live.as_ref().is_some_and(|it| it.bitmap.range_cardinality(ordinals) == 0);
+            (rows.get_net_count() > 0 && !is_deleted).then_some(NetPart {
+                list_position,
+                rows,
+                live,
+            })
+        });
+        Self { price_index: price_index.clone(), net_parts: net_parts.collect(), factors }
+    }
+
+    pub fn get_format(&self) -> &PriceListFormat {
+        self.price_index.settings().price_list_format.as_ref().expect("the caller has checked it")
+    }
+
+    /// The rows include deleted ones.
+    pub fn iterate_net_rows(&self) -> impl ExactSizeIterator<Item = &ListRows> {
+        self.net_parts.iter().map(|part| &part.rows)
+    }
+
+    /// Calls `visit` with the index in `ordinals` of each document of a catalog's `section` that has
+    /// a live net row, and with that row. A document with several is visited for each.
+    pub fn visit_net_prices(
+        &self,
+        section: &PriceSection,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, NetPrice),
+    ) {
+        if self.net_parts.is_empty() {
+            return;
+        }
+        ordinals.iter().take(PREFETCH_BATCH_LENGTH).for_each(|&it| section.prefetch_prefix(it));
+        let mut probes = [const { (0, 0..0) }; PREFETCH_BATCH_LENGTH];
+        for start in (0..ordinals.len()).step_by(PREFETCH_BATCH_LENGTH) {
+            let (batch, later) =
+                ordinals[start..].split_at(PREFETCH_BATCH_LENGTH.min(ordinals.len() - start));
+            later.iter().take(PREFETCH_BATCH_LENGTH).for_each(|&it| section.prefetch_prefix(it));
+            let probes = &mut probes[..batch.len()];
+            probes.iter_mut().zip(batch).for_each(|(probe, &it)| probe.0 = section.get_prefix(it));
+            for NetPart { list_position, rows, live } in &self.net_parts {
+                probes.iter().for_each(|(prefix, _)| rows.prefetch_bucket(*prefix));
+                probes
+                    .iter_mut()
+                    .for_each(|(prefix, positions)| *positions = rows.locate_bucket(*prefix));
+                for ((prefix, positions), &ordinal) in probes.iter_mut().zip(batch) {
+                    *positions = rows.find_prefix(positions.clone(), *prefix);
+                    if positions.start < positions.end {
+                        section.prefetch_check(ordinal);
+                    }
+                }
+                for (index, (_, positions)) in probes.iter().enumerate() {
+                    for entry in positions.clone().map(|position| rows.get_net_entry(position)) {
+                        let key = section.get_key(batch[index]);
+                        let is_live =
+                            || live.as_ref().is_none_or(|it| it.bitmap.contains(entry.ordinal));
+                        if entry.key == key && is_live() {
+                            visit(
+                                start + index,
+                                NetPrice { list_position: *list_position, price: entry.price },
+                            );
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What one search keeps for the effective prices of one segment. Each part is loaded once the
+//! search has read enough documents to repay it.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use lockstep_codec::bitsets::contains_bit;
+
+use super::NetCandidates;
+use crate::SegmentView;
+use crate::columns::rows::LaneFactors;
+use crate::price_lists::{Contract, Interval};
+
+/// Probing the net rows for this many documents costs as much as a bitset of the net candidates.
+const MAX_PROBED_COUNT: usize = 2048;
+/// Matching this many documents by their values costs as much as matching the entries of the lanes.
+const MAX_MATCHED_COUNT: usize = 256;
+/// A larger segment lives long enough for each list to use its [`LaneFactors`] again.
+const MIN_STABLE_DOCUMENT_COUNT: u32 = 1 << 16;
+
+pub(crate) struct SegmentPrices {
+    pub(in crate::segment::columns) contract: Arc<Contract>,
+    /// Whether the settings give the attribute a column.
+    pub(super) has_column: bool,
+    candidates: OnceLock<Vec<Arc<NetCandidates>>>,
+    candidate_bits: OnceLock<Vec<u64>>,
+    probed_count: AtomicUsize,
+    lane_factors: OnceLock<Option<Arc<LaneFactors>>>,
+    matched_count: AtomicUsize,
+}
+
+impl SegmentPrices {
+    pub fn new(contract: Arc<Contract>, has_column: bool) -> Self {
+        let (candidates, candidate_bits, probed_count, lane_factors, matched_count) =
+            Default::default();
+        Self {
+            contract,
+            has_column,
+            candidates,
+            candidate_bits,
+            probed_count,
+            lane_factors,
+            matched_count,
+        }
+    }
+
+    pub fn get_attribute(&self) -> &str {
+        &self.contract.get_format().attribute
+    }
+
+    pub(super) fn has_net_rows(&self) -> bool {
+        self.contract.iterate_net_rows().len() > 0
+    }
+
+    fn get_candidates(&self, segment: &SegmentView) -> &[Arc<NetCandidates>] {
+        let cache = &segment.columns().caches.net_candidates;
+        let find_candidates = |rows: &crate::segment::prices::ListRows| {
+            cache.get_or_compute(segment.document_count(), rows.get_net_hash(), || {
+                let candidates = NetCandidates::new(segment, rows);
+                let byte_count = candidates.count_bytes();
+                (Arc::new(candidates), byte_count)
+            })
+        };
+        self.candidates
+            .get_or_init(|| self.contract.iterate_net_rows().map(find_candidates).collect())
+    }
+
+    /// Returns an upper bound on the length of [`Self::list_net_candidates`].
+    pub(super) fn count_net_candidates(&self, segment: &SegmentView, prices: Interval) -> usize {
+        self.get_candidates(segment).iter().map(|it| it.count_ordinals(prices)).sum()
+    }
+
+    /// Returns ascending documents, among them all with a net row whose price is in `prices`.
+    pub(super) fn list_net_candidates(&self, segment: &SegmentView, prices: Interval) -> Vec<u32> {
+        let mut ordinals = Vec::new();
+        self.get_candidates(segment)
+            .iter()
+            .for_each(|it| it.append_ordinals(prices, &mut ordinals));
+        ordinals.sort_unstable();
+        ordinals.dedup();
+        ordinals
+    }
+
+    /// Returns a bitset that has every document with a net row, unless probing the rows for
+    /// `document_count` more documents is cheaper.
+    pub(super) fn find_candidate_bits(
+        &self,
+        segment: &SegmentView,
+        document_count: usize,
+    ) -> Option<&[u64]> {
+        let probed_count = self.probed_count.fetch_add(document_count, Relaxed) + document_count;
+        let create_bits = || {
+            let mut words =
+                vec![0; (segment.document_count() as usize).next_multiple_of(1 << 16) / 64];
+            self.get_candidates(segment).iter().for_each(|it| it.set_bits(&mut words));
+            words
+        };
+        (probed_count > MAX_PROBED_COUNT && self.has_net_rows())
+            .then(|| &self.candidate_bits.get_or_init(create_bits)[..])
+    }
+
+    /// The bitset of [`Self::find_candidate_bits`], if it exists.
+    pub(super) fn get_candidate_bits(&self) -> Option<&[u64]> {
+        self.candidate_bits.get().map(Vec::as_slice)
+    }
+
+    /// Calls `visit` with the index of each of `ordinals` that has a net row, and of few others.
+    /// An index may repeat.
+    pub(super) fn visit_net_candidates(
+        &self,
+        segment: &SegmentView,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize),
+    ) {
+        let Some(words) = self.find_candidate_bits(segment, ordinals.len()) else {
+            let section = segment.get_price_section();
+            return self.contract.visit_net_prices(section, ordinals, |index, _| visit(index));
+        };
+        for (index, &ordinal) in ordinals.iter().enumerate() {
+            if contains_bit(words, ordinal) {
+                visit(index);
+            }
+        }
+    }
+
+    /// Returns `None` if a group attribute has no lane, or if matching `document_count` more
+    /// documents by their values is cheaper.
+    pub(super) fn find_lane_factors(
+        &self,
+        segment: &SegmentView,
+        document_count: usize,
+    ) -> Option<&LaneFactors> {
+        if let Some(factors) = self.lane_factors.get() {
+            return factors.as_deref();
+        }
+        let matched_count = self.matched_count.fetch_add(document_count, Relaxed) + document_count;
+        let is_stable = segment.document_count() >= MIN_STABLE_DOCUMENT_COUNT;
+        if matched_count <= MAX_MATCHED_COUNT && !is_stable {
+            return None;
+        }
+        self.lane_factors.get_or_init(|| LaneFactors::find(segment, &self.contract)).as_deref()
+    }
+}
