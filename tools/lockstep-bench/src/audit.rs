@@ -31,6 +31,7 @@ fn find_exact_matches(model: &Model, search: &Search, task_uid: u64) -> Vec<Part
     let find_match = |id| {
         let revision = model.get_revision(search.index, id, task_uid)?;
         let attributes = model.catalog.generate_attributes(search.index, id, revision);
+        let attributes = model.apply_price_list(search, attributes, task_uid);
         let has_words = || {
             let part = model.catalog.generate_part(search.index, id, revision);
             words.iter().all(|word| contains_word(&part, word))
@@ -43,6 +44,17 @@ fn find_exact_matches(model: &Model, search: &Search, task_uid: u64) -> Vec<Part
 
 /// Without text, every count is exact. With text, it covers at least the exact matches.
 fn audit_facets(search: &Search, matches: &[Part], answer: &Answer) -> Result<()> {
+    let prices = matches.iter().map(|part| part.price_cents as f64 / 100.0);
+    if let Some((min, max)) = prices.clone().reduce(f64::min).zip(prices.reduce(f64::max))
+        && search.facets.contains(&"price")
+    {
+        let stats = answer.facet_stats.get("price").context("facetStats has no price")?;
+        let is_covering = stats.min <= min && stats.max >= max && !search.query.is_empty();
+        ensure!(
+            is_covering || (stats.min, stats.max) == (min, max),
+            "{stats:?}, and the exact matches cost from {min} to {max}"
+        );
+    }
     for (facet, counts) in &answer.facet_distribution {
         let mut expected_counts = BTreeMap::<_, u64>::new();
         for part in matches {

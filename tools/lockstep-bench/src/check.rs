@@ -23,6 +23,8 @@ pub struct Answer<'a> {
     pub hits: Vec<&'a RawValue>,
     #[serde(borrow, default)]
     pub facet_distribution: BTreeMap<&'a str, BTreeMap<&'a str, u64>>,
+    #[serde(borrow, default)]
+    pub facet_stats: BTreeMap<&'a str, FacetStats>,
     pub total_hits: Option<usize>,
     /// The answers to the queries of a multi-search.
     #[serde(borrow, default)]
@@ -33,6 +35,12 @@ pub struct Answer<'a> {
     pub stale: bool,
     #[serde(default)]
     pub degraded: bool,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct FacetStats {
+    pub min: f64,
+    pub max: f64,
 }
 
 impl Answer<'_> {
@@ -221,7 +229,7 @@ fn check_hits(model: &Model, search: &Search, uid: Option<u64>, answer: &Answer)
         let part = match uid {
             Some(uid) => {
                 let part = model
-                    .get_part(search.index, id, uid)
+                    .get_searched_part(search, id, uid)
                     .with_context(|| format!("part {id} does not exist at task {uid}"))?;
                 ensure!(
                     hit.equals_part(json.get(), &part, model.catalog.schema, search),
@@ -247,7 +255,9 @@ fn check_hits(model: &Model, search: &Search, uid: Option<u64>, answer: &Answer)
         && hits.iter().all(|hit| hit.get_id() != id)
     {
         ensure!(
-            !model.get_part(search.index, id, uid).is_some_and(|part| search.filter.matches(&part)),
+            !model
+                .get_searched_part(search, id, uid)
+                .is_some_and(|part| search.filter.matches(&part)),
             "matching part {id} is missing at task {uid}"
         );
     }

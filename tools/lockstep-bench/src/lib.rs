@@ -9,6 +9,7 @@ pub mod load;
 pub mod local_cluster;
 pub mod model;
 pub mod opensearch;
+pub mod price_lists;
 pub mod relevance;
 pub mod report;
 pub mod stress;

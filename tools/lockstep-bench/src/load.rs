@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use crate::opensearch;
 use crate::target::{Engine, Target, send_request};
-use crate::workload::{Catalog, Change};
+use crate::workload::{Catalog, Change, PRICE_INDEX_UID};
 
 const CONCURRENT_TASK_COUNT: usize = 2;
 const CONCURRENT_HISTORY_TASK_COUNT: usize = 512;
@@ -34,6 +34,15 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
             target.wait_for_success(receipt.task_uid).await?;
         }
         updates.extend(catalog.generate_load(index));
+    }
+    if catalog.price_list_count > 0 {
+        let settings = Catalog::build_price_index_settings().to_string().into();
+        let path = format!("/indexes/{PRICE_INDEX_UID}/settings");
+        let receipt =
+            target.submit_task(0, Method::PATCH, &path, PRICE_INDEX_UID, settings).await?;
+        target.wait_for_success(receipt.task_uid).await?;
+        let lists = 0..catalog.price_list_count;
+        updates.extend(lists.map(|list| catalog.get_contract(list).generate_feed(0)));
     }
     let uploads = futures::stream::iter(updates).map(|update| async move {
         let bodies = target.encode_update(catalog, &update).await?;

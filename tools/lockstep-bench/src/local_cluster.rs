@@ -113,20 +113,26 @@ impl LocalCluster {
         Ok(target)
     }
 
-    /// Waits until the nodes use under half a core together, as they do once their merges have ended.
-    pub async fn wait_until_idle(&self) -> Result<()> {
-        const INTERVAL: Duration = Duration::from_secs(4);
+    /// Returns the user and system time of all nodes.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
         let read_cpu_ticks = |process: &std::process::Child| {
             let status = std::fs::read_to_string(format!("/proc/{}/stat", process.id()))?;
             let user_and_system_ticks = status.split(' ').skip(13).take(2).map(str::parse::<u64>);
             anyhow::Ok(user_and_system_ticks.sum::<Result<u64, _>>()?)
         };
-        let read_total = || self.processes.iter().map(read_cpu_ticks).sum::<Result<u64>>();
+        // A tick is 10 ms.
+        Ok(Duration::from_millis(
+            10 * self.processes.iter().map(read_cpu_ticks).sum::<Result<u64>>()?,
+        ))
+    }
+
+    /// Waits until the nodes use under half a core together, as they do once their merges have ended.
+    pub async fn wait_until_idle(&self) -> Result<()> {
+        const INTERVAL: Duration = Duration::from_secs(4);
         loop {
-            let start_ticks = read_total()?;
+            let start_time = self.read_cpu_time()?;
             tokio::time::sleep(INTERVAL).await;
-            // A tick is 10 ms.
-            if Duration::from_millis(10 * (read_total()? - start_ticks)) < INTERVAL / 2 {
+            if self.read_cpu_time()? - start_time < INTERVAL / 2 {
                 return Ok(());
             }
         }

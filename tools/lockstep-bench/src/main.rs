@@ -12,6 +12,7 @@ use lockstep_bench::driver::{Driver, DriverOptions};
 use lockstep_bench::load::{fill_task_history, load_catalog, time_bulk_tasks};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
 use lockstep_bench::model::Model;
+use lockstep_bench::price_lists::{PriceListOptions, measure_price_lists};
 use lockstep_bench::relevance::{RelevanceOptions, measure_relevance};
 use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
@@ -42,6 +43,17 @@ enum Command {
         driver: DriverOptions,
         #[command(flatten)]
         capacity: CapacityOptions,
+    },
+    /// Start a local cluster, load it with price lists, and compare searches with and without them.
+    PriceLists {
+        #[command(flatten)]
+        catalog: Catalog,
+        #[command(flatten)]
+        cluster: LocalClusterOptions,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        options: PriceListOptions,
     },
     /// Print the largest index's documents as NDJSON.
     Generate {
@@ -128,6 +140,22 @@ fn print_workload(catalog: Catalog, search_count: Option<u64>) -> Result<()> {
     Ok(output.flush()?)
 }
 
+/// Loads `catalog` unless an earlier run has, and waits until the merges have ended.
+async fn load_cluster(
+    cluster: &LocalCluster,
+    catalog: Catalog,
+    driver: &mut DriverOptions,
+) -> Result<Target> {
+    let target = cluster.connect().await?;
+    let model_file = driver.model_file.get_or_insert(cluster.data_directory.join("model.json"));
+    if !model_file.exists() {
+        load_catalog(&target, catalog).await?;
+        Model::new(catalog).save_file(model_file)?;
+    }
+    cluster.wait_until_idle().await?;
+    Ok(target)
+}
+
 fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
@@ -147,14 +175,7 @@ fn main() -> Result<()> {
             let core_count = cluster.nodes * cluster.cores_per_node;
             let cluster = LocalCluster::start(&cluster)?;
             block_on(async {
-                let target = cluster.connect().await?;
-                let model_file =
-                    driver.model_file.get_or_insert(cluster.data_directory.join("model.json"));
-                if !model_file.exists() {
-                    load_catalog(&target, catalog).await?;
-                    Model::new(catalog).save_file(model_file)?;
-                }
-                cluster.wait_until_idle().await?;
+                let target = load_cluster(&cluster, catalog, &mut driver).await?;
                 if capacity.steps == 0 {
                     return Ok(());
                 }
@@ -162,6 +183,18 @@ fn main() -> Result<()> {
                     &Driver::new(target, catalog, driver).await?,
                     &capacity,
                     core_count,
+                )
+                .await
+            })
+        }
+        Command::PriceLists { catalog, cluster, mut driver, options } => {
+            let cluster = LocalCluster::start(&cluster)?;
+            block_on(async {
+                let target = load_cluster(&cluster, catalog, &mut driver).await?;
+                measure_price_lists(
+                    &cluster,
+                    &Driver::new(target, catalog, driver).await?,
+                    &options,
                 )
                 .await
             })

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::workload::{Catalog, Change, IdSet, Part, Revision, Update};
+use crate::workload::{Catalog, Change, Contract, IdSet, Part, Revision, Search, Update};
 
 #[derive(Default)]
 struct IndexModel {
@@ -21,6 +21,8 @@ pub struct Model {
     /// Acknowledged updates with their task uids.
     updates: Vec<(u64, Update)>,
     indexes: Vec<IndexModel>,
+    /// Each list, with positions in `updates` in task order.
+    contracts: Vec<(Contract, Vec<usize>)>,
 }
 
 impl Model {
@@ -33,6 +35,9 @@ impl Model {
             catalog,
             updates: Vec::new(),
             indexes: (0..catalog.index_count).map(create_index).collect(),
+            contracts: (0..catalog.price_list_count)
+                .map(|list| (catalog.get_contract(list), Vec::new()))
+                .collect(),
         }
     }
 
@@ -60,12 +65,16 @@ impl Model {
     }
 
     pub fn record_update(&mut self, task_uid: u64, update: Update) {
-        let index = &mut self.indexes[update.index as usize];
-        index.id_bound = index.id_bound.max(update.ids.iter().next_back().map_or(0, |id| id + 1));
         let insert_in_task_order = |positions: &mut Vec<usize>| {
             let offset = positions.partition_point(|position| self.updates[*position].0 < task_uid);
             positions.insert(offset, self.updates.len());
         };
+        if let Some(list) = update.price_list {
+            insert_in_task_order(&mut self.contracts[list as usize].1);
+            return self.updates.push((task_uid, update));
+        }
+        let index = &mut self.indexes[update.index as usize];
+        index.id_bound = index.id_bound.max(update.ids.iter().next_back().map_or(0, |id| id + 1));
         match &update.ids {
             IdSet::List(ids) => ids
                 .iter()
@@ -112,5 +121,22 @@ impl Model {
     pub fn get_part(&self, index: u64, id: u64, task_uid: u64) -> Option<Part> {
         self.get_revision(index, id, task_uid)
             .map(|revision| self.catalog.generate_part(index, id, revision))
+    }
+
+    /// Returns `part` with the price that `search` sees after the tasks `0..=task_uid`.
+    pub fn apply_price_list(&self, search: &Search, part: Part, task_uid: u64) -> Part {
+        let Some(list) = search.price_list else { return part };
+        let (contract, positions) = &self.contracts[list as usize];
+        let get_revision = |row| {
+            let mut updates = positions.iter().rev().map(|position| &self.updates[*position]);
+            let last = updates.find(|(uid, update)| *uid <= task_uid && update.ids.contains(row));
+            last.map_or(0, |(_, update)| update.number)
+        };
+        Part { price_cents: contract.compute_price_cents(&part, get_revision), ..part }
+    }
+
+    /// Like [`Self::get_part`], with the price that `search` sees.
+    pub fn get_searched_part(&self, search: &Search, id: u64, task_uid: u64) -> Option<Part> {
+        Some(self.apply_price_list(search, self.get_part(search.index, id, task_uid)?, task_uid))
     }
 }

@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::check::Answer;
 use crate::opensearch;
-use crate::workload::{Catalog, Change, Request, Update};
+use crate::workload::{Catalog, Change, IdSet, PRICE_INDEX_UID, Request, Update};
 
 const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -260,6 +260,16 @@ impl Target {
                 .collect();
             futures::stream::iter(requests).buffer_unordered(8).try_collect::<Vec<_>>().await?;
             return Ok(Receipt { task_uid: update.number, upload_end_time });
+        }
+        if let Some(list) = update.price_list {
+            let mut path = format!("/indexes/{PRICE_INDEX_UID}/documents?primaryKey=id");
+            if matches!(update.ids, IdSet::Range { .. }) {
+                path += &format!("&deleteMissing=true&filter=list%3D{list}");
+            }
+            let key = format!("list-{list}-{}", update.number);
+            return self
+                .submit_task(update.number, Method::POST, &path, &key, bodies[0].clone())
+                .await;
         }
         let (method, suffix) = match update.change {
             Change::Write => (Method::POST, "?primaryKey=id"),

@@ -10,7 +10,7 @@ use lockstep_bench::workload::*;
 const CATALOG: Catalog = Catalog::new(7, 1000, 1);
 
 fn build_update(number: u64, change: Change, ids: IdSet) -> Update {
-    Update { number, index: 0, size: UpdateSize::Small, change, ids }
+    Update { number, index: 0, size: UpdateSize::Small, change, ids, price_list: None }
 }
 
 fn build_request(search: Search) -> Request {

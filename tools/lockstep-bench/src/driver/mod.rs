@@ -5,7 +5,7 @@ mod searches;
 mod updates;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::audit::audit_answer;
 use crate::model::Model;
 use crate::report::{Latencies, Report};
 use crate::target::{Engine, Target};
-use crate::tenants::create_tenant_tokens;
+use crate::tenants::{create_shop_tokens, create_tenant_tokens};
 use crate::workload::{Catalog, Mix, Random, Schema};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -64,6 +64,9 @@ pub struct Driver {
     index_numbers: Vec<u64>,
     /// By the channel that each hides.
     tenant_tokens: Vec<String>,
+    /// By price list.
+    shop_tokens: Vec<String>,
+    has_price_lists: AtomicBool,
     last_update_number: AtomicU64,
     /// The newest acknowledged small task; 0 before the first.
     recent_task_uid: AtomicU64,
@@ -153,7 +156,13 @@ impl Driver {
             Schema::Listings => create_tenant_tokens(&target).await?,
             _ => Vec::new(),
         };
+        let shop_tokens = match catalog.price_list_count {
+            0 => Vec::new(),
+            list_count => create_shop_tokens(&target, list_count).await?,
+        };
         Ok(Arc::new(Self {
+            has_price_lists: (!shop_tokens.is_empty()).into(),
+            shop_tokens,
             tenant_tokens,
             index_numbers: indexes.iter().map(|index| index.index).collect(),
             target,
@@ -170,6 +179,11 @@ impl Driver {
     /// Returns the latencies of the searches since the first call, also during a run.
     pub fn copy_search_latencies(&self) -> Latencies {
         self.search_latencies.get_or_init(Mutex::default).lock().clone()
+    }
+
+    /// Decides whether searches apply the catalog's price lists. Their updates continue either way.
+    pub fn enable_price_lists(&self, is_enabled: bool) {
+        self.has_price_lists.store(is_enabled, Relaxed);
     }
 
     /// This driver's fraction of the total rates.

@@ -88,15 +88,20 @@ impl SearchThread {
         let driver = &self.run.driver;
         let mut random = Random::from_key(&[number]);
         let index = driver.sample_index(&mut random);
-        let request = driver.catalog.generate_request(
+        let mut request = driver.catalog.generate_request(
             driver.options.mix,
             (index.index, index.size),
             &driver.index_numbers,
             number,
         );
-        let tenant_token = request
+        let mut tenant_token = request
             .get_hidden_channel()
             .map(|channel| driver.tenant_tokens[channel as usize].as_str());
+        if driver.has_price_lists.load(Relaxed) && index.index == 0 && tenant_token.is_none() {
+            let list = random.sample_zipf(driver.catalog.price_list_count);
+            request.searches.iter_mut().for_each(|search| search.price_list = Some(list));
+            tenant_token = Some(&driver.shop_tokens[list as usize]);
+        }
         let has_min_task =
             self.target.options.engine == Engine::Lockstep && random.sample_percent(10);
         let min_task_uid = has_min_task.then(|| driver.recent_task_uid.load(Relaxed));

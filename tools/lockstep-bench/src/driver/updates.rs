@@ -16,6 +16,9 @@ use crate::workload::{Change, Random, Update, UpdateSize};
 /// Bodies are generated this long before their send time, so that latency excludes generation.
 const ENCODING_LEAD_TIME: Duration = Duration::from_secs(3);
 
+/// With price lists, this share of the largest index's tasks changes a list instead.
+const CONTRACT_PERCENT: u64 = 25;
+
 /// An update and its request bodies.
 pub(super) type EncodedUpdate = (Update, Vec<Bytes>);
 
@@ -66,8 +69,15 @@ pub(super) async fn send_updates(run: &Arc<Run>, first_bulk: Option<&EncodedUpda
             _ if is_bulk => (generate_bulk_update(driver, bulk_count), None),
             _ => {
                 let number = driver.allocate_update_number();
-                let index = driver.sample_index(&mut Random::from_key(&[number])).index;
-                (driver.catalog.generate_update(index, number), None)
+                let random = &mut Random::from_key(&[number]);
+                let index = driver.sample_index(random).index;
+                match index == 0
+                    && driver.catalog.price_list_count > 0
+                    && random.sample_percent(CONTRACT_PERCENT)
+                {
+                    true => (driver.catalog.generate_contract_update(number), None),
+                    false => (driver.catalog.generate_update(index, number), None),
+                }
             }
         };
         bulk_count += usize::from(is_bulk);

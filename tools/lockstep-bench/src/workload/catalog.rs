@@ -46,6 +46,14 @@ pub struct Catalog {
     pub schema: Schema,
     #[arg(long, value_enum, default_value = "searchable")]
     pub profile: SettingsProfile,
+    /// Price lists for the largest index. Each search of it uses one, and a few are far busier than the rest.
+    #[arg(long = "price-lists", default_value_t = 0)]
+    #[serde(default)]
+    pub price_list_count: u64,
+    /// Row count over all price lists.
+    #[arg(long = "prices", default_value_t = 0)]
+    #[serde(default)]
+    pub price_count: u64,
 }
 
 /// The numbers of the updates that last wrote a document's text and its price. 0 is the initial load.
@@ -59,7 +67,15 @@ impl Catalog {
     /// The reference schema with `searchableAttributes`.
     pub const fn new(seed: u64, document_count: u64, index_count: u64) -> Self {
         let (schema, profile) = (Schema::Reference, SettingsProfile::Searchable);
-        Self { seed, document_count, index_count, schema, profile }
+        Self {
+            seed,
+            document_count,
+            index_count,
+            schema,
+            profile,
+            price_list_count: 0,
+            price_count: 0,
+        }
     }
 
     pub fn get_index_uid(index: u64) -> String {
@@ -102,6 +118,9 @@ impl Catalog {
         }
         if self.profile == SettingsProfile::PartNumbers {
             settings["partNumberAttributes"] = json!(["partNumber", "crossReferences"]);
+        }
+        if self.price_list_count > 0 {
+            settings["priceListIndex"] = super::PRICE_INDEX_UID.into();
         }
         settings
     }

@@ -2,6 +2,7 @@
 //! and its number, so nothing is stored and any machine can regenerate any item.
 
 mod catalog;
+mod contracts;
 mod mixes;
 mod part;
 mod random;
@@ -12,6 +13,7 @@ mod updates;
 mod vocabulary;
 
 pub use catalog::{CHANNEL_COUNT, Catalog, Revision, SettingsProfile};
+pub use contracts::{Contract, PRICE_INDEX_UID};
 pub use mixes::Mix;
 pub use part::{Fit, Part, Schema, Vehicle, decode_id, encode_id};
 pub use random::Random;

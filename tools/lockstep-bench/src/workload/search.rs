@@ -131,6 +131,8 @@ pub struct Search {
     pub is_projected: bool,
     /// A part whose text matches the query.
     pub source_id: Option<u64>,
+    /// Applied by a tenant token, not by the request.
+    pub price_list: Option<u64>,
 }
 
 impl Search {

@@ -58,6 +58,9 @@ pub struct Update {
     pub size: UpdateSize,
     pub change: Change,
     pub ids: IdSet,
+    /// If it is present, `ids` are rows of that list instead of parts.
+    #[serde(default)]
+    pub price_list: Option<u64>,
 }
 
 impl Catalog {
@@ -88,7 +91,14 @@ impl Catalog {
         let mut ids: Vec<_> = (0..count).map(sample_id).collect();
         ids.sort_unstable();
         ids.dedup();
-        Update { number, index, size: UpdateSize::Small, change, ids: IdSet::List(ids) }
+        Update {
+            number,
+            index,
+            size: UpdateSize::Small,
+            change,
+            ids: IdSet::List(ids),
+            price_list: None,
+        }
     }
 
     /// Generates about `size_bytes` of documents or price changes. Documents beyond the index size
@@ -116,6 +126,7 @@ impl Catalog {
             size: UpdateSize::Bulk,
             change,
             ids: IdSet::Range { start, stride, count },
+            price_list: None,
         }
     }
 
@@ -125,7 +136,14 @@ impl Catalog {
             (self.compute_index_size(index), 300_000_000 / self.get_document_bytes());
         (0..size).step_by(task_length as usize).map(move |start| {
             let ids = IdSet::Range { start, stride: 1, count: task_length.min(size - start) };
-            Update { number: 0, index, size: UpdateSize::Bulk, change: Change::Write, ids }
+            Update {
+                number: 0,
+                index,
+                size: UpdateSize::Bulk,
+                change: Change::Write,
+                ids,
+                price_list: None,
+            }
         })
     }
 
@@ -148,11 +166,17 @@ impl Catalog {
 
     /// Encodes the rows of `update` as a JSON array.
     pub fn encode_update(&self, update: &Update) -> Vec<u8> {
+        let contract = update.price_list.map(|list| self.get_contract(list));
         let encode_rows = |ids: &[u64]| {
             let mut output = Vec::new();
             for id in ids {
                 output.push(b',');
-                self.write_update_row(update, *id, &mut output);
+                match contract {
+                    Some(contract) => contract
+                        .write_row(*id, update.number, &mut output)
+                        .expect("a Vec accepts every write"),
+                    None => self.write_update_row(update, *id, &mut output),
+                }
             }
             output
         };
