@@ -18,6 +18,7 @@ mod part_number_typing;
 mod part_numbers;
 mod price_model;
 mod price_properties;
+mod price_shards;
 mod query_limits;
 mod query_rules;
 mod relevance_cases;

@@ -251,7 +251,9 @@ impl Scenario {
         let mut settings = self.create_catalog_settings();
         settings["displayedAttributes"] =
             json!(["id", "name", "price", "brand", "category", "spec", "stock", "family"]);
-        let reference = TestEngine::with_index(settings, json!(priced));
+        let mut reference = TestEngine::open(None);
+        reference.clusters.clear();
+        reference.add_index(INDEX_UID, settings, json!(priced));
         let add_lists = |search: &Value| {
             let mut search = search.clone();
             search["priceLists"] = json!(lists);

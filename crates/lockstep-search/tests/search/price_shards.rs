@@ -1,0 +1,60 @@
+//! Price lists in clusters with shards.
+
+use lockstep_search::{MultiSearchRequest, ReadRequest};
+use lockstep_types::{ErrorCode, Placement};
+use serde_json::json;
+
+use crate::harness::TestEngine;
+use crate::sharded::{read_one_node, read_shards};
+
+#[test]
+fn lists_apply_only_if_both_indexes_are_whole_on_one_shard() {
+    let (first, second) = (Placement::from_shard(0), Placement::from_shard(1));
+    let partitioned = Placement::from_shards(&[0, 1].into()).unwrap();
+    for (placements, is_supported) in [
+        ([&second, &second], true),
+        ([&first, &first], true),
+        ([&first, &second], false),
+        ([&second, &partitioned], false),
+        ([&partitioned, &second], false),
+        ([&partitioned, &partitioned], false),
+    ] {
+        let mut engine = TestEngine::open(None);
+        engine.clusters = vec![engine.clusters.remove(1)];
+        let new_placements = &mut engine.clusters[0].get_mut().unwrap().new_placements;
+        new_placements.extend(
+            ["parts", "prices"].map(str::to_owned).into_iter().zip(placements.map(Clone::clone)),
+        );
+        let parts = json!([{"id": 1, "price": 100}, {"id": 2, "price": 50}, {"id": 3}]);
+        let settings = json!({"filterableAttributes": ["price"], "sortableAttributes": ["price"], "priceListIndex": "prices"});
+        engine.add_index("parts", settings.clone(), parts.clone());
+        engine.add_index("tools", settings, parts);
+        let rows = json!([{"id": 1, "list": 7, "factor": 0.1}, {"id": 2, "list": 7, "documentId": 3, "price": 7}]);
+        engine.add_index("prices", json!({"priceListFormat": {"attribute": "price"}}), rows);
+        let priced = json!({"indexUid": "parts", "priceLists": [7], "sort": ["price:asc"], "filter": "price < 9"});
+        let other = json!({"indexUid": "tools", "sort": ["price:asc"]});
+        for body in [
+            json!({"queries": [priced]}),
+            json!({"queries": [priced, other]}),
+            json!({"queries": [priced, other], "federation": {"facetsByIndex": {"parts": ["price"]}}}),
+        ] {
+            let request = ReadRequest::MultiSearch(
+                MultiSearchRequest::from_json(body.to_string().as_bytes()).unwrap(),
+            );
+            let expected = read_one_node(&engine.get_version(), &request);
+            assert!(
+                expected
+                    .as_ref()
+                    .is_ok_and(|(response, _)| response.contains(r#"{"id":3,"price":7"#))
+            );
+            let (outcome, _) =
+                read_shards(&engine.clusters[0].lock().unwrap().list_versions(), &request);
+            match is_supported {
+                true => assert_eq!(outcome, expected, "{body}"),
+                false => {
+                    assert_eq!(outcome.unwrap_err().code, ErrorCode::FeatureNotSupported, "{body}")
+                }
+            }
+        }
+    }
+}
