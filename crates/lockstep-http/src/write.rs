@@ -30,7 +30,7 @@ use crate::response::{ApiResult, api_error, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp};
 use crate::write_connection::WriteConnection;
 
-/// The rest of a payload is validated at background priority, because validation at network speed
+/// The rest of a payload is validated on spare cores, because validation at network speed
 /// would take a whole core from searches.
 const MAX_FOREGROUND_VALIDATION_BYTES: usize = 2 << 20;
 /// Upper bound of the fixed fields of a task record.
@@ -226,17 +226,12 @@ impl DocumentUpload<'_> {
         let chunk = self.body.read_chunk(self.max_payload_bytes).await?;
         match chunk.clone() {
             Some(chunk) => {
-                let chunk_range = self.validated_bytes..self.validated_bytes + chunk.len();
-                self.validated_bytes = chunk_range.end;
+                self.validated_bytes += chunk.len();
                 let validate = move || validator.push_chunk(&chunk).map(|()| validator);
                 self.validator = Some(if self.validated_bytes <= MAX_FOREGROUND_VALIDATION_BYTES {
                     validate()?
-                } else if self.body.has_arrived() {
-                    // The write has its position, and later writes to its index may wait for it.
-                    self.api.node.runtime().run_blocking(Priority::Foreground, validate).await?
                 } else {
-                    self.api.search_admission.pace_upload(chunk_range).await;
-                    self.api.node.runtime().run_blocking(Priority::Background, validate).await?
+                    self.api.node.runtime().run_blocking(Priority::Bulk, validate).await?
                 });
             }
             None => drop(self.document_count.set(validator.finish()?)),

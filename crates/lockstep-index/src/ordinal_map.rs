@@ -1,5 +1,6 @@
 //! The renumbering of documents in a merge.
 
+use crate::parallel::yield_periodically;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
@@ -33,6 +34,7 @@ impl OrdinalMap {
         let mut targets = vec![Self::DELETED; input_starts[cursors.len()] as usize];
         let mut sources = Vec::with_capacity(targets.len());
         while let Some(mut first) = heap.peek_mut() {
+            yield_periodically(sources.len());
             let Reverse(((_, ordinal), input)) = *first;
             let index = input_starts[input] + ordinal;
             targets[index as usize] = sources.len() as u32;

@@ -22,6 +22,7 @@ pub use disk::{
 };
 pub use endpoint::{CallError, ClusterId, Endpoint, Refusal, Request};
 use futures::future::BoxFuture;
+pub use lockstep_cores::yield_core;
 use lockstep_types::TimestampMicros;
 pub use network::{Lane, MAX_MESSAGE_BYTES, Network, NetworkError, Rejection, RequestHandler};
 pub use page_errors::{PageErrorCounter, PageErrorFlag, is_page_error};
@@ -60,8 +61,11 @@ pub trait Random: Send + Sync + 'static {
 pub enum Priority {
     /// Work that a client waits for: Raft storage, small payloads, small batches.
     Foreground,
-    /// Work that yields to searches: bulk indexing, checkpoints, transfers, the scrub.
+    /// Work that mostly waits, for the disk or the engine's own threads: checkpoints, transfers, the scrub.
     Background,
+    /// Computation on a large payload. It gets the cores that searches leave and a guaranteed share,
+    /// and calls [`yield_core`] about every millisecond.
+    Bulk,
 }
 
 /// Runs blocking jobs outside the async executor. A job never waits for another job to finish.

@@ -38,6 +38,7 @@ pub(crate) fn hash_content(
             ReadMode::Uncached => file.read_uncached_at(offset, bytes)?,
         }
         hasher.update(bytes);
+        lockstep_cores::yield_core();
         on_read(offset, bytes)?;
     }
     Ok(hasher)
@@ -49,6 +50,7 @@ pub(crate) fn populate_page_tables(map: &[u8]) {
     const FAULT_AROUND_BYTES: usize = 64 << 10;
     for byte in map.iter().step_by(FAULT_AROUND_BYTES) {
         std::hint::black_box(*byte);
+        lockstep_cores::yield_core();
     }
 }
 
@@ -56,5 +58,7 @@ pub(crate) fn populate_page_tables(map: &[u8]) {
 /// wait behind it.
 pub(crate) fn write_back_in_steps(file: &dyn DiskFile, range: Range<u64>) -> io::Result<()> {
     let mut offsets = range.step_by(WRITE_BLOCK_BYTES);
-    offsets.try_for_each(|offset| file.write_back_range(offset, WRITE_BLOCK_BYTES as u64))
+    lockstep_cores::release_core(|| {
+        offsets.try_for_each(|offset| file.write_back_range(offset, WRITE_BLOCK_BYTES as u64))
+    })
 }

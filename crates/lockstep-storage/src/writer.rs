@@ -60,7 +60,9 @@ impl<'a> FileWriter<'a> {
             self.store.ensure_space(end - self.allocated_bytes)?;
             self.allocated_bytes = end;
         }
+        lockstep_cores::yield_core();
         self.hasher.update(block);
+        lockstep_cores::yield_core();
         self.file.write_all_at(offset, block)
     }
 

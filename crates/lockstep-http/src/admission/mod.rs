@@ -15,7 +15,6 @@ mod usage;
 pub(crate) mod writes;
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -40,9 +39,6 @@ pub(crate) const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 const REFUSALS_PER_ADMISSION: usize = 4;
 const MAX_REFUSAL_BURST: usize = 4096;
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
-/// One delay per step leaves an upload about 10 MB/s on an overloaded node.
-const UPLOAD_STEP_BYTES: usize = 128 << 10;
-const UPLOAD_STEP_DELAY: Duration = Duration::from_millis(10);
 /// A larger response draws on the memory budget until it has been sent.
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 /// Tenant tokens are not stored, so those with equal hashes modulo this count share their permits.
@@ -210,16 +206,6 @@ impl SearchAdmission {
     /// Whether enough searches wait that another would add latency without adding throughput.
     pub(crate) fn is_backlogged(&self) -> bool {
         self.queue.get_length() >= self.queue.get_min_limit().div_ceil(2)
-    }
-
-    /// Delays the bytes `chunk_range` of an upload while searches are backlogged. Storing them
-    /// runs at the priority of searches, and would take a tenth of a small node.
-    pub(crate) async fn pace_upload(&self, chunk_range: Range<usize>) {
-        if chunk_range.start / UPLOAD_STEP_BYTES < chunk_range.end / UPLOAD_STEP_BYTES
-            && self.is_backlogged()
-        {
-            tokio::time::sleep(UPLOAD_STEP_DELAY).await;
-        }
     }
 
     /// Counts a large response toward the memory budget until it has been sent.

@@ -176,20 +176,6 @@ async fn refusals_are_immediate_without_a_retry_storm() {
     assert!(refusal_count > 2 * admission_count, "refusal_count is {refusal_count}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn uploads_are_paced_only_while_searches_are_backlogged() {
-    let admission = start_admission(4, 128);
-    let start_time = Instant::now();
-    let mut guards = vec![admission.queue.try_enter(None, start_time)];
-    admission.pace_upload(0..UPLOAD_STEP_BYTES).await;
-    assert_eq!(start_time.elapsed(), Duration::ZERO);
-    guards.resize_with(16, || admission.queue.try_enter(None, start_time));
-    for offset in (0..UPLOAD_STEP_BYTES).step_by(64) {
-        admission.pace_upload(offset..offset + 64).await;
-    }
-    assert_eq!(start_time.elapsed(), UPLOAD_STEP_DELAY);
-}
-
 #[test]
 fn large_responses_draw_on_the_memory_budget_until_they_are_sent() {
     let config = HttpConfig { memory_budget: MemoryBudget::new(8 << 20), ..HttpConfig::default() };

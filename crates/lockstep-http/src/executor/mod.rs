@@ -9,25 +9,30 @@
 //! - All workers share two FIFO queues, so no task waits behind one particular search.
 //! - A watchdog activates a spare worker for each one that is stalled in a slow poll, and more
 //!   while searches wait for pages of the index to be read from disk.
+//! - A core that a background job holds has no active worker.
 
+mod demand;
 mod paging;
-mod placement;
+#[cfg(test)]
+mod tests;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use async_task::{Runnable, Task};
 use futures::FutureExt;
+use lockstep_cores::{CoreScheduler, RequestLoad, ThreadPlacement};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Handle, Runtime};
 
+use self::demand::CoreDemand;
 use self::paging::PagingMonitor;
 use crate::HttpConfig;
 use crate::config::PAGING_CONCURRENCY_FACTOR;
@@ -68,13 +73,6 @@ pub(crate) async fn yield_to_io() {
     .await
 }
 
-/// When and where a worker began to poll its current task.
-#[derive(Clone, Copy)]
-struct PollStart {
-    tick: u64,
-    cpu: Option<usize>,
-}
-
 #[derive(Default)]
 struct State {
     ready_tasks: VecDeque<Runnable>,
@@ -82,9 +80,12 @@ struct State {
     blocking_tasks: VecDeque<Runnable>,
     /// Worker indexes. The last one has the warmest CPU caches.
     inactive_workers: Vec<usize>,
-    /// One for each worker.
-    poll_starts: Vec<Option<PollStart>>,
+    /// For each worker, the tick in which its current poll began.
+    poll_starts: Vec<Option<u64>>,
     polling_count: usize,
+    demand: CoreDemand,
+    /// As of the last tick.
+    stalled_count: usize,
     /// The active workers beyond one per core, as of the last tick.
     spare_count: usize,
     is_driver_taken: bool,
@@ -94,8 +95,6 @@ struct State {
     has_polled_driver: bool,
     driver_poll_time: Option<Instant>,
     tick: u64,
-    /// Limits migrations to one per tick.
-    last_migration_tick: u64,
 }
 
 impl State {
@@ -106,15 +105,21 @@ impl State {
     fn count_active_workers(&self) -> usize {
         self.poll_starts.len() - self.inactive_workers.len()
     }
+
+    /// Counts the active workers that replace no other.
+    fn count_regular_workers(&self) -> usize {
+        self.count_active_workers().saturating_sub(self.spare_count).max(1)
+    }
 }
 
 struct Scheduler {
     /// Its driver is polled by one worker at a time.
     runtime: Runtime,
-    core_count: usize,
+    cores: Arc<CoreScheduler>,
     state: Mutex<State>,
     /// One for each worker.
     activations: Vec<Condvar>,
+    placements: Vec<OnceLock<ThreadPlacement>>,
     poll_started: Condvar,
     is_paging: Arc<AtomicBool>,
 }
@@ -141,34 +146,108 @@ impl Scheduler {
     fn wake_worker(&self, state: &mut MutexGuard<State>) {
         if let Some(waker) = state.driver_waker.take() {
             MutexGuard::unlocked(state, || waker.wake());
-        } else if state.count_active_workers() < self.core_count + state.spare_count
+        } else {
+            self.activate_worker(state);
+        }
+    }
+
+    fn activate_worker(&self, state: &mut MutexGuard<State>) {
+        if state.count_active_workers() < self.get_worker_limit(state)
             && let Some(worker_index) = state.inactive_workers.pop()
         {
+            if self.cores.has_job_threads() {
+                self.placements[worker_index].wait().reserve_cpu();
+            }
+            self.store_load(state);
             MutexGuard::unlocked(state, || self.activations[worker_index].notify_one());
         }
     }
 
+    /// Called by a thread of a background job that waits for a core.
+    fn receive_core(&self) {
+        let mut state = self.state.lock();
+        if state.driver_waker.is_none() {
+            self.activate_worker(&mut state);
+        }
+    }
+
+    fn get_worker_limit(&self, state: &State) -> usize {
+        self.cores.get_request_limit() + state.spare_count
+    }
+
+    fn store_load(&self, state: &State) {
+        self.cores.set_request_load(RequestLoad {
+            demand: state.demand.get_core_count() + state.stalled_count,
+            active_count: state.count_regular_workers(),
+        });
+    }
+
+    fn report_load(&self, state: &mut MutexGuard<State>) {
+        self.store_load(state);
+        if self.cores.has_job_threads() {
+            MutexGuard::unlocked(state, || self.cores.reallocate_cores());
+        }
+    }
+
+    /// Gives the cores that have no active worker to background jobs.
+    fn release_idle_cores(&self, state: &mut State) {
+        state.demand.set_core_count(state.count_regular_workers(), Instant::now());
+    }
+
+    /// Returns once the calling worker is activated again.
+    fn deactivate_worker(&self, state: &mut MutexGuard<State>, worker_index: usize) {
+        let placement = self.placements[worker_index].wait();
+        placement.release_cpu();
+        state.inactive_workers.push(worker_index);
+        if state.count_queued_tasks() > 0 {
+            self.wake_worker(state);
+        } else {
+            self.release_idle_cores(state);
+        }
+        self.report_load(state);
+        let is_inactive = |state: &mut State| state.inactive_workers.contains(&worker_index);
+        self.activations[worker_index].wait_while(state, is_inactive);
+        MutexGuard::unlocked(state, || placement.claim_cpu());
+    }
+
+    /// Polls the driver without a queued task. While a job could use its core, a worker sleeps in the
+    /// driver only if no other one is active, which would poll the driver after its task.
+    fn wait_for_task(&self, state: &mut MutexGuard<State>, worker_index: usize) {
+        if self.cores.has_job_threads() {
+            self.poll_driver(state, false);
+            if state.count_queued_tasks() > 0 {
+                return;
+            } else if state.count_regular_workers() > 1 {
+                return self.deactivate_worker(state, worker_index);
+            }
+        }
+        self.release_idle_cores(state);
+        self.store_load(state);
+        self.poll_driver(state, true);
+    }
+
     fn run_worker(&self, worker_index: usize) {
         let _context = self.runtime.enter();
+        self.placements[worker_index].get_or_init(ThreadPlacement::for_current_thread);
         let mut state = self.state.lock();
         loop {
             // Neither condition can deactivate the last active worker.
-            if state.count_active_workers() > self.core_count + state.spare_count
+            if state.count_active_workers() > self.get_worker_limit(&state)
                 || (state.is_driver_taken && state.count_queued_tasks() == 0)
             {
-                state.inactive_workers.push(worker_index);
-                if state.count_queued_tasks() > 0 {
-                    self.wake_worker(&mut state);
-                }
-                let is_inactive =
-                    |state: &mut State| state.inactive_workers.contains(&worker_index);
-                self.activations[worker_index].wait_while(&mut state, is_inactive);
+                self.deactivate_worker(&mut state, worker_index);
             }
-            self.leave_shared_cpu(&mut state);
-            let is_driver_due = state.count_queued_tasks() == 0
-                || state.driver_poll_time.is_none_or(|time| time.elapsed() >= DRIVER_POLL_INTERVAL);
-            if is_driver_due && !state.is_driver_taken {
-                self.poll_driver(&mut state);
+            let now = Instant::now();
+            if state.count_queued_tasks() > 0 && state.demand.record_backlog(now) {
+                self.report_load(&mut state);
+            }
+            let is_driver_due =
+                state.driver_poll_time.is_none_or(|time| now >= time + DRIVER_POLL_INTERVAL);
+            match state.count_queued_tasks() {
+                _ if state.is_driver_taken => {}
+                0 => self.wait_for_task(&mut state, worker_index),
+                _ if is_driver_due => self.poll_driver(&mut state, false),
+                _ => {}
             }
             for _ in 0..state.ready_tasks.len() * POLLS_PER_READY_TASK {
                 let Some(task) = state.ready_tasks.pop_front() else { break };
@@ -180,30 +259,17 @@ impl Scheduler {
         }
     }
 
-    fn leave_shared_cpu(&self, state: &mut MutexGuard<State>) {
-        if state.polling_count >= self.core_count || state.last_migration_tick == state.tick {
-            return;
-        }
-        let current_cpu = placement::get_current_cpu();
-        let busy_cpus = state.poll_starts.iter().filter_map(|start| start.as_ref()?.cpu);
-        if busy_cpus.clone().any(|cpu| Some(cpu) == current_cpu) {
-            let busy_cpus = Vec::from_iter(busy_cpus);
-            state.last_migration_tick = state.tick;
-            MutexGuard::unlocked(state, || placement::leave_cpus(&busy_cpus));
-        }
-    }
-
-    /// Wakes the tasks whose sockets or timers are ready. Sleeps while no task is queued.
-    fn poll_driver(&self, state: &mut MutexGuard<State>) {
-        let wait_for_task = poll_fn(|context| {
+    /// Wakes the tasks whose sockets or timers are ready. If `may_sleep`, sleeps while no task is queued.
+    fn poll_driver(&self, state: &mut MutexGuard<State>, may_sleep: bool) {
+        let task_arrival = poll_fn(|context| {
             let mut state = self.state.lock();
             state.driver_waker = (state.count_queued_tasks() == 0).then(|| context.waker().clone());
             if state.driver_waker.is_some() { Poll::Pending } else { Poll::Ready(()) }
         });
-        let should_sleep = state.count_queued_tasks() == 0;
+        let should_sleep = may_sleep && state.count_queued_tasks() == 0;
         state.is_driver_taken = true;
         MutexGuard::unlocked(state, || match should_sleep {
-            true => self.runtime.block_on(wait_for_task),
+            true => self.runtime.block_on(task_arrival),
             // tokio polls its driver before it resumes a task that has yielded.
             false => self.runtime.block_on(tokio::task::yield_now()),
         });
@@ -213,8 +279,7 @@ impl Scheduler {
     }
 
     fn poll_task(&self, state: &mut MutexGuard<State>, worker_index: usize, task: Runnable) {
-        state.poll_starts[worker_index] =
-            Some(PollStart { tick: state.tick, cpu: placement::get_current_cpu() });
+        state.poll_starts[worker_index] = Some(state.tick);
         state.polling_count += 1;
         self.poll_started.notify_one();
         let busy_count = state.polling_count + usize::from(state.driver_waker.is_some());
@@ -222,14 +287,18 @@ impl Scheduler {
             self.wake_worker(state);
         }
         POLL_STATE.set(PollState::Polling);
-        MutexGuard::unlocked(state, || task.run());
+        MutexGuard::unlocked(state, || {
+            self.placements[worker_index].wait().claim_cpu();
+            task.run()
+        });
         POLL_STATE.set(PollState::NotPolling);
         state.polling_count -= 1;
         state.poll_starts[worker_index] = None;
     }
 
     fn run_watchdog(&self) {
-        let mut paging_monitor = PagingMonitor::new(self.core_count, self.is_paging.clone());
+        let mut paging_monitor =
+            PagingMonitor::new(self.cores.get_core_count(), self.is_paging.clone());
         let mut state = self.state.lock();
         loop {
             let paging_count = MutexGuard::unlocked(&mut state, || {
@@ -239,12 +308,17 @@ impl Scheduler {
             state.tick += 1;
             let starts = state.poll_starts.iter().flatten();
             let stalled_count =
-                starts.filter(|start| state.tick - start.tick >= STALL_TICK_COUNT).count();
-            state.spare_count = stalled_count + paging_count;
+                starts.filter(|&start| state.tick - start >= STALL_TICK_COUNT).count();
+            (state.stalled_count, state.spare_count) =
+                (stalled_count, stalled_count + paging_count);
+            self.report_load(&mut state);
             let has_polled_driver = std::mem::take(&mut state.has_polled_driver);
             if state.count_queued_tasks() > 0 || !(has_polled_driver || state.is_driver_taken) {
                 self.wake_worker(&mut state);
             } else if state.polling_count == 0 && !has_polled_driver {
+                state.demand.set_core_count(0, Instant::now());
+                self.store_load(&state);
+                self.cores.reallocate_cores();
                 self.poll_started.wait(&mut state);
             }
         }
@@ -257,18 +331,22 @@ pub struct Executor(Arc<Scheduler>);
 
 impl Executor {
     pub fn start(config: &HttpConfig) -> io::Result<Self> {
-        let core_count = thread::available_parallelism()?.get();
         let search_count = config.max_concurrent_searches * PAGING_CONCURRENCY_FACTOR;
-        Self::start_workers(core_count, search_count + EXTRA_WORKER_COUNT)
+        Self::start_workers(CoreScheduler::get_global().clone(), search_count + EXTRA_WORKER_COUNT)
     }
 
-    fn start_workers(core_count: usize, worker_count: usize) -> io::Result<Self> {
-        let state = State { poll_starts: vec![None; worker_count], ..State::default() };
+    fn start_workers(cores: Arc<CoreScheduler>, worker_count: usize) -> io::Result<Self> {
+        let state = State {
+            demand: CoreDemand::new(cores.get_core_count()),
+            poll_starts: vec![None; worker_count],
+            ..State::default()
+        };
         let scheduler = Arc::new(Scheduler {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-            core_count,
+            cores,
             state: Mutex::new(state),
             activations: (0..worker_count).map(|_| Condvar::new()).collect(),
+            placements: (0..worker_count).map(|_| OnceLock::new()).collect(),
             poll_started: Condvar::new(),
             is_paging: Arc::default(),
         });
@@ -277,6 +355,8 @@ impl Executor {
             let builder = thread::Builder::new().name("http".to_owned());
             builder.spawn(move || scheduler.run_worker(worker_index))?;
         }
+        let receiver = scheduler.clone();
+        scheduler.cores.set_release_handler(move || receiver.receive_core());
         let executor = Self(scheduler.clone());
         let builder = thread::Builder::new().name("http-watchdog".to_owned());
         builder.spawn(move || scheduler.run_watchdog())?;
@@ -306,83 +386,5 @@ impl Executor {
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::{Barrier, mpsc};
-
-    use futures::executor::block_on;
-    use futures::future::join_all;
-
-    use super::*;
-
-    #[test]
-    fn spare_workers_replace_stalled_workers() {
-        let executor = Executor::start_workers(1, 4).unwrap();
-        let barrier = Arc::new(Barrier::new(4));
-        let spawn_blocked_task = |delay_ms| {
-            let barrier = barrier.clone();
-            executor.spawn_task(async move {
-                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-                barrier.wait().is_leader()
-            })
-        };
-        let outputs = block_on(join_all([0, 0, 20, 40].map(spawn_blocked_task)));
-        assert_eq!(outputs.iter().filter(|&&output| output == Some(true)).count(), 1);
-    }
-
-    #[test]
-    fn ready_tasks_run_before_blocking_tasks_and_cannot_starve_them() {
-        let executor = Executor::start_workers(1, 1).unwrap();
-        let (sender, receiver) = mpsc::channel();
-        let spawner = executor.clone();
-        let spawn_tasks = async move {
-            // The next round then begins with all of the spawned tasks.
-            yield_to_io().await;
-            let spawn_reporter = |name: &'static str, is_blocking| {
-                let sender = sender.clone();
-                let report = async move {
-                    if is_blocking {
-                        yield_to_io().await;
-                    }
-                    sender.send(name)
-                };
-                spawner.spawn_task(report).detach();
-            };
-            spawn_reporter("first search", true);
-            spawn_reporter("second search", true);
-            spawn_reporter("health check", false);
-            loop {
-                tokio::task::yield_now().await;
-            }
-        };
-        let _always_ready_task: Task<Option<()>> = executor.spawn_task(spawn_tasks);
-        let names = Vec::from_iter(receiver.iter().take(3));
-        assert_eq!(names, ["health check", "first search", "second search"]);
-    }
-
-    #[test]
-    fn panic_ends_only_its_task() {
-        let executor = Executor::start_workers(1, 1).unwrap();
-        assert_eq!(block_on(executor.spawn_task(async { panic!("expected") })), None::<()>);
-        assert_eq!(block_on(executor.spawn_task(async { 7 })), Some(7));
-    }
-
-    #[test]
-    fn loses_no_wake_from_other_threads_or_tasks() {
-        let executor = Executor::start_workers(3, 6).unwrap();
-        let run_client = || {
-            for number in 0..5000 {
-                let spawner = executor.clone();
-                let task = executor.spawn_task(async move {
-                    yield_to_io().await;
-                    spawner.spawn_task(async move { number }).await
-                });
-                assert_eq!(block_on(task), Some(Some(number)));
-            }
-        };
-        thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_client))));
     }
 }

@@ -176,11 +176,6 @@ impl BodyReader {
         self.last_byte_time.clone()
     }
 
-    /// Whether the last byte of a write's body has been received, although it may be unread.
-    pub(crate) fn has_arrived(&self) -> bool {
-        self.last_byte_time.as_ref().is_some_and(|time| time.borrow().is_some())
-    }
-
     /// Whether the client has sent the whole body.
     pub(crate) fn is_finished(&self) -> bool {
         self.is_finished

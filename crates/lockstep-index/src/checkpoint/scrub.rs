@@ -48,7 +48,8 @@ impl Scrubber {
         if self.step_bytes >= THROTTLE_STEP_BYTES {
             let step_duration =
                 Duration::from_secs_f64(self.step_bytes as f64 / self.bytes_per_second);
-            std::thread::sleep(step_duration.saturating_sub(self.step_start.elapsed()));
+            let delay = step_duration.saturating_sub(self.step_start.elapsed());
+            lockstep_cores::release_core(|| std::thread::sleep(delay));
             (self.step_start, self.step_bytes) = (Instant::now(), 0);
         }
     }

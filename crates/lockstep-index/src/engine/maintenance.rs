@@ -2,19 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::preparer::Preparer;
-use crate::priority::PoolThreads;
+use crate::priority::run_deferrable_job;
 use crate::publisher::VersionPublisher;
 use crate::storage::{CancellationCheck, FileStore, SectionWriter};
 use crate::{IndexView, SegmentView, Version};
 
 const COMPACTION_THREAD_COUNT: usize = 2;
-
-/// Longest wait of a large merge or a compaction for spare CPU time. Either becomes due when a
-/// large payload is published, which is when searches cost most.
-pub(super) const SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Iterates over the segments of `version`, each with the uid of its index.
 fn iterate_segments(version: &Version) -> impl Iterator<Item = (&String, &SegmentView)> {
@@ -48,13 +43,7 @@ pub(super) fn compact_layers(
         ))
     };
     let (patches, overlay) = match is_stopping {
-        Some(is_stopping) => PoolThreads::wait_for_spare_time(
-            COMPACTION_THREAD_COUNT,
-            SPARE_TIME_TIMEOUT,
-            is_stopping,
-        )
-        .create_pool("index-compact")?
-        .install(compact)?,
+        Some(_) => run_deferrable_job("index-compact", COMPACTION_THREAD_COUNT, compact)?,
         None => compact()?,
     };
     publisher.update_segment(&uid, &segment, |current, _| {

@@ -12,7 +12,6 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
@@ -30,14 +29,11 @@ use self::shard_batches::{ComputedBatch, SplitCache};
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
 use crate::migration::TaskRules;
-use crate::priority::{PoolThreads, create_foreground_pool};
+use crate::priority::{create_foreground_pool, run_deferrable_job};
 use crate::publisher::{VersionPublisher, VersionUpdate};
 use crate::storage::{FileStore, create_corruption_error};
 use crate::update::{TaskApplier, estimate_input_bytes, read_write_set};
 use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration, shards};
-
-/// The scrub waits this long for spare CPU time.
-const MAX_SPARE_TIME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
 const MIN_PARALLEL_PAYLOAD_BYTES: usize = 32 << 10;
@@ -246,8 +242,7 @@ impl Engine {
         {
             return Err(error);
         }
-        let threads = PoolThreads::wait_for_spare_time(1, MAX_SPARE_TIME_TIMEOUT, || false);
-        let corrupt_overlays = threads.create_pool("index-scrub")?.install(|| {
+        let corrupt_overlays = run_deferrable_job("index-scrub", 1, || {
             // The documents are read through their maps, whose page faults read nothing ahead.
             let store = if verifies_documents { files.clone() } else { files.without_caching() };
             let mut scrubber = Scrubber::new(store, self.options.scrub_bytes_per_second);
@@ -397,10 +392,10 @@ impl IndexEngine for Engine {
     ) -> Result<Option<WriteSet>, EngineError> {
         let read =
             || read_write_set(&*self.components.publisher.get_version()?, operation, payload);
-        let is_small = get_payload_size(payload) < MIN_PARALLEL_PAYLOAD_BYTES;
-        // A bulk payload takes a second of every core, which must not delay searches.
-        let pool = &self.components.preparer.nice_pool;
-        self.run_on_newest_version(|| Ok(if is_small { read() } else { pool.install(read) }))
+        self.run_on_newest_version(|| match get_payload_size(payload) {
+            ..MIN_PARALLEL_PAYLOAD_BYTES => Ok(read()),
+            size_bytes => self.components.preparer.read_payload(size_bytes, read),
+        })
     }
 
     fn has_primary_key(&self, index_uid: &str) -> bool {

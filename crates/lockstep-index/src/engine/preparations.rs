@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lockstep_cores::JobClass;
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
 use crate::merge::SegmentPin;
-use crate::priority::ReserveWorkers;
+use crate::priority::AwaitedJob;
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
 
 /// A preparation that is neither applied nor discarded is dropped this long after it last ran.
@@ -35,7 +36,7 @@ pub(super) fn estimate_duration(input_bytes: u64) -> Duration {
 pub(super) struct Slot {
     /// Locked while the preparation runs.
     preparation: Mutex<Option<Arc<Preparation>>>,
-    pub reserve: ReserveWorkers,
+    pub work: AwaitedJob,
     /// The segments that the preparation has read, until a batch takes it.
     pub pin: Mutex<Option<SegmentPin>>,
 }
@@ -95,8 +96,8 @@ impl PreparationCache {
         Ok(())
     }
 
-    /// Removes the preparation of `task`. If it is still running, the caller lends it its priority,
-    /// and waits while it makes progress: repeating it would take longer, and twice the memory.
+    /// Removes the preparation of `task`. If it is still running, it gets a larger share of the cores,
+    /// and the caller waits while it makes progress: repeating it would take longer, and twice the memory.
     /// `read_shared_cpu_time` reads the clocks of the pool for preparations without their own.
     pub fn take_preparation(
         &self,
@@ -113,11 +114,12 @@ impl PreparationCache {
         } else {
             estimate_duration(input_bytes)
         };
-        let read_cpu_time = || slot.reserve.clocks.read_sum() + read_shared_cpu_time();
+        let read_cpu_time = || slot.work.clocks.read_sum() + read_shared_cpu_time();
         let preparation = loop {
             if let Some(preparation) = slot.preparation.try_lock() {
                 break preparation.clone();
             }
+            slot.work.job.set_class(JobClass::Blocking);
             let cpu_time = read_cpu_time();
             if let Some(preparation) = slot.preparation.try_lock_for(WAIT_INTERVAL) {
                 break preparation.clone();
@@ -126,11 +128,10 @@ impl PreparationCache {
                 stall_duration += WAIT_INTERVAL;
             }
             max_stall_duration =
-                max_stall_duration.max(slot.reserve.clocks.read_sum() / STALL_DIVISOR);
+                max_stall_duration.max(slot.work.clocks.read_sum() / STALL_DIVISOR);
             if stall_duration > max_stall_duration {
                 break None;
             }
-            slot.reserve.start_workers();
         };
         *slot.pin.lock() = None;
         self.used_slots.lock().push(slot);

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lockstep_cores::release_core;
 use lockstep_types::{IndexOperation, MemoryBudget, TaskInput, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
@@ -11,7 +12,7 @@ use rayon::ThreadPool;
 use super::preparations::{PreparationCache, Slot, estimate_duration};
 use crate::Version;
 use crate::merge::{MIN_SLOW_PREPARATION_DURATION, MergeScheduler, SegmentPin, SegmentPins};
-use crate::priority::{CpuClocks, create_observed_nice_pool};
+use crate::priority::{AwaitedJob, CpuClocks, create_observed_nice_pool};
 use crate::publisher::VersionPublisher;
 use crate::storage::FileStore;
 use crate::update::{
@@ -45,7 +46,7 @@ pub(super) struct Preparer {
     oversized_merge_lock: Arc<RwLock<()>>,
     memory_budget: MemoryBudget,
     thread_count: usize,
-    /// Runs small preparations, reads of write sets, and all rebases, which must outpace the batches.
+    /// Runs small preparations, reads of small write sets, and all rebases, which must outpace the batches.
     pub nice_pool: ThreadPool,
     nice_pool_clocks: CpuClocks,
     bulk_preparation_lock: Mutex<()>,
@@ -112,7 +113,7 @@ impl Preparer {
                 if input_bytes < MIN_BACKGROUND_INPUT_BYTES || matches!(medium_guard, Some(None)) {
                     nice_pool.install(prepare)?
                 } else {
-                    slot.reserve.run_job("index-prepare", self.thread_count, prepare)??
+                    slot.work.run_on_new_pool("index-prepare", self.thread_count, prepare)??
                 };
             let is_slow = start.elapsed() >= MIN_SLOW_PREPARATION_DURATION;
             let catch_up =
@@ -131,11 +132,24 @@ impl Preparer {
         input_bytes: u64,
     ) -> Option<Arc<Version>> {
         let index = get_target_index(&*self.publisher.get_version()?, operation);
-        self.pins.wait_for_finished_merges(index.segments(), estimate_duration(input_bytes));
+        let timeout = estimate_duration(input_bytes);
+        release_core(|| self.pins.wait_for_finished_merges(index.segments(), timeout));
         let version = self.publisher.get_version()?;
         let index = get_target_index(&version, operation);
         *slot.pin.lock() = Some(self.pins.pin_segments(index.segments(), input_bytes));
         Some(version)
+    }
+
+    /// Runs `read`, which parses a payload of `size_bytes`, without delaying searches.
+    pub fn read_payload<T: Send>(
+        &self,
+        size_bytes: usize,
+        read: impl FnOnce() -> T + Send,
+    ) -> io::Result<T> {
+        if (size_bytes as u64) < MIN_BACKGROUND_INPUT_BYTES {
+            return Ok(self.nice_pool.install(read));
+        }
+        AwaitedJob::default().run_on_new_pool("index-prepare", self.thread_count, read)
     }
 
     pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {

@@ -11,7 +11,6 @@ use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
 use crate::publisher::release_after_readers;
 use crate::segment::{GroupId, SegmentBuilder, estimate_merge_heap};
-use crate::storage::CancellationCheck;
 use crate::version::PendingMerge;
 use crate::{IndexView, SegmentView, Version};
 
@@ -88,8 +87,8 @@ impl<'a> MergeJob<'a> {
         !scheduler.drain_lock.is_locked() && scheduler.pins.is_pinned(&input.segments, min_strength)
     }
 
-    /// Runs on the current rayon pool, and fails once the merge is cancelled or `is_abandoned`.
-    pub fn build_outputs(&self, is_abandoned: CancellationCheck) -> io::Result<MergeOutputs> {
+    /// Runs on the current rayon pool, and fails once the merge is cancelled.
+    pub fn build_outputs(&self) -> io::Result<MergeOutputs> {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let files = &scheduler.files;
         // The output would give corrupt input a valid checksum.
@@ -103,7 +102,7 @@ impl<'a> MergeJob<'a> {
         for segment in inputs.iter_mut().filter(|segment| segment.overlay().is_corrupt()) {
             segment.rebuild_overlay(files, &input.schema);
         }
-        let is_cancelled = || is_abandoned() || self.is_cancelled();
+        let is_cancelled = || self.is_cancelled();
         let builder =
             SegmentBuilder { is_cancelled: &is_cancelled, ..SegmentBuilder::new(files, input) };
         let build_output = |inputs| {

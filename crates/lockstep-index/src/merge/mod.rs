@@ -12,7 +12,7 @@ mod pins;
 mod policy;
 mod scheduler;
 
-pub(crate) use job::{MergeJob, MergeOutputs};
+pub(crate) use job::MergeJob;
 pub(crate) use pins::{MIN_SLOW_PREPARATION_DURATION, SegmentPin, SegmentPins};
 pub use policy::MergePolicy;
 pub(crate) use policy::{

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::parallel::yield_periodically;
 use crate::storage::SectionWriter;
 use lockstep_codec::encoding::prefetch_range;
 
@@ -50,6 +51,7 @@ impl AscendingArray {
     ) -> io::Result<Self> {
         let (mut bases, mut previous, mut max_distance) = (Vec::new(), 0, 1);
         for (index, value) in values.clone().enumerate() {
+            yield_periodically(index);
             assert!(std::mem::replace(&mut previous, value) <= value, "element {index} descends");
             bases.extend(index.is_multiple_of(BLOCK_LENGTH).then_some(value));
             max_distance = max_distance.max(value - bases[index / BLOCK_LENGTH]);

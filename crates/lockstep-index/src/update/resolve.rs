@@ -11,7 +11,7 @@ use super::resolution::{NewDocument, Resolution, Target};
 use crate::detached_filter::build_filter_segment;
 use crate::filter::{Filter, parse_deletion_filter};
 use crate::migration::TaskRules;
-use crate::parallel::map_in_parallel;
+use crate::parallel::{map_in_parallel, yield_core};
 use crate::payload::RecordConverter;
 use crate::segment::{ReadBuffers, hash_document_id};
 use crate::storage::FileStore;
@@ -173,6 +173,7 @@ impl<'a> Resolver<'a> {
             (change.has_selection(), self.find_highest_filtered_floor());
         let skips_creation = change.get_upload().is_some_and(|upload| upload.skip_creation);
         for rows in rows.chunks(PREFETCH_BATCH_LENGTH) {
+            yield_core();
             let id_hashes = Vec::from_iter(
                 rows.iter().map(|&row| hash_document_id(change.read_id(row, converter))),
             );

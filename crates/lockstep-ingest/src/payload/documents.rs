@@ -12,7 +12,7 @@ use super::{
     CsvHeader, CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition,
     check_payload_limits, decode_utf8,
 };
-use lockstep_codec::parallel::{map_in_parallel, split_range};
+use lockstep_codec::parallel::{map_in_parallel, split_range, yield_periodically};
 
 /// Documents that one thread converts at a time.
 const CHUNK_LENGTH: u32 = 2048;
@@ -72,6 +72,7 @@ impl DocumentPayload {
             .find_record(bytes, &mut offset, true)
             .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
         {
+            yield_periodically(records.len());
             let start = record.start as u32;
             while runs.next_if(|run| run[0].start < start).is_some() {}
             match runs.next_if(|run| run[0].start == start) {
@@ -107,6 +108,7 @@ impl DocumentPayload {
         let visit_chunk = |positions: Range<u32>| {
             let (converter, mut state) = (&mut RecordConverter::default(), State::default());
             for position in positions {
+                yield_periodically(position as usize);
                 self.prefetch_record(position + PREFETCH_DISTANCE);
                 let document =
                     self.read_document(position, converter).map_err(|error| (None, error))?;

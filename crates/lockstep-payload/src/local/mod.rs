@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_runtime::{Disk, DiskFile, OpenMode, Priority, Runtime};
+use lockstep_runtime::{Disk, DiskFile, OpenMode, Priority, Runtime, yield_core};
 use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{Digest, PayloadId, PayloadRef, SharedBytes, VerifiedPayload};
 use parking_lot::Mutex;
@@ -331,6 +331,7 @@ pub fn compute_file_hash(file: &dyn DiskFile) -> io::Result<Digest> {
         let bytes = &mut buffer[..(size_bytes - offset).min(READ_BUFFER_BYTES) as usize];
         file.read_exact_at(offset, bytes)?;
         hasher.update(bytes);
+        yield_core();
     }
     Ok(Digest(hasher.finalize().into()))
 }
@@ -360,7 +361,7 @@ fn read_and_verify(
 }
 
 pub(crate) fn select_priority(size_bytes: u64) -> Priority {
-    if size_bytes > MAX_COPIED_BYTES { Priority::Background } else { Priority::Foreground }
+    if size_bytes > MAX_COPIED_BYTES { Priority::Bulk } else { Priority::Foreground }
 }
 
 /// Empties the staging directory and lists the payload files.

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_runtime::{DiskFile, OpenMode, Priority, Runtime};
+use lockstep_runtime::{DiskFile, OpenMode, Priority, Runtime, yield_core};
 use lockstep_types::{Digest, PayloadRef};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -90,6 +90,7 @@ impl StagedWriter {
             for chunk in chunks {
                 check_space(disk, &staged.path, chunk.len() as u64, reserve)?;
                 staged.get_file()?.write_all_at(hasher.count(), &chunk)?;
+                yield_core();
                 hasher.update(&chunk);
             }
             Ok(hasher)

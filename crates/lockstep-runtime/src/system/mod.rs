@@ -18,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 pub use disk::SystemDisk;
 use futures::future::{BoxFuture, FutureExt};
+use lockstep_cores::{Job, JobClass};
 use lockstep_types::TimestampMicros;
 use rustix::time::ClockId;
 use thread_pool::ThreadPool;
@@ -47,6 +48,7 @@ pub fn create_runtime(
         executor: Arc::new(SystemExecutor {
             foreground: ThreadPool::new("foreground", shorten_time_slice, IDLE_THREAD_TIMEOUT),
             background: ThreadPool::new("background", lower_thread_priority, IDLE_THREAD_TIMEOUT),
+            bulk_job: Job::new(JobClass::Awaited),
         }),
     })
 }
@@ -100,15 +102,19 @@ impl Random for SystemRandom {
 struct SystemExecutor {
     foreground: ThreadPool,
     background: ThreadPool,
+    bulk_job: Job,
 }
 
 impl BlockingExecutor for SystemExecutor {
     fn spawn_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
-        let pool = match priority {
-            Priority::Foreground => &self.foreground,
-            Priority::Background => &self.background,
-        };
-        pool.spawn_job(job);
+        match priority {
+            Priority::Foreground => self.foreground.spawn_job(job),
+            Priority::Background => self.background.spawn_job(job),
+            Priority::Bulk => {
+                let bulk_job = self.bulk_job.clone();
+                self.foreground.spawn_job(Box::new(move || bulk_job.run(job)));
+            }
+        }
     }
 }
 

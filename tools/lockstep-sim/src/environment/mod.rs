@@ -130,7 +130,7 @@ pub struct SimulatedExecutor {
 
 impl BlockingExecutor for SimulatedExecutor {
     fn spawn_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
-        let factor = if priority == Priority::Background { 4 } else { 1 };
+        let factor = if priority == Priority::Foreground { 1 } else { 4 };
         let delay = self.random.sample_millis(0..*self.max_job_millis.lock() * factor + 1);
         self.runtime.spawn(async move {
             if !delay.is_zero() {

@@ -11,6 +11,7 @@ use onpair::{Dictionary as _, DictionaryView};
 use parking_lot::Mutex;
 
 use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
+use crate::parallel::yield_periodically;
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::tokens::{decode_tokens, visit_codes};
 
@@ -245,6 +246,7 @@ impl Dictionary {
                 while self.is_lane_complete(lane) {
                     finish_lane(lane);
                     let Some((index, &text)) = pending.next() else { break 'texts };
+                    yield_periodically(index * LANE_COUNT);
                     lane.text_index = Some(index);
                     self.start_lane(lane, text);
                 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use lockstep_types::versions::{DOCUMENT_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
-use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range};
+use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range, yield_periodically};
 use crate::segment::documents::{DocumentStore, DocumentWriter, RecordChunk};
 use crate::segment::keys::{KeyEntry, hash_document_id};
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
@@ -37,6 +37,7 @@ impl SectionFormat for DocumentStore {
             let (buffers, mut versions) = (&mut ReadBuffers::default(), Vec::new());
             let mut keys = Vec::with_capacity(ordinals.len());
             for ordinal in ordinals {
+                yield_periodically(ordinal as usize);
                 versions.clear();
                 source.append_versions(ordinal, buffers, &mut versions);
                 let document = source.read_document(ordinal, buffers);

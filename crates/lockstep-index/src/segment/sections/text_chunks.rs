@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use crate::Flattener;
-use crate::parallel::{map_in_parallel, split_range};
+use crate::parallel::{map_in_parallel, split_range, yield_periodically};
 use crate::scalars::ScalarRules;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::text::{TextBuilder, TextRun};
@@ -92,6 +92,7 @@ fn tokenize_chunk(
     let scalars = ScalarRules::new(&schema.settings, primary_key);
     let (mut end, mut large_chunk) = (ordinals.start, None);
     while end < ordinals.end && builder.count_occurrences() < MAX_CHUNK_OCCURRENCE_COUNT {
+        yield_periodically(end as usize);
         let document = source.read_document(end, buffers);
         let document_weight = document.len().div_ceil(LARGE_DOCUMENT_BYTES);
         if document_weight > weight {

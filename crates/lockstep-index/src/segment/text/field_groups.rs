@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use super::Occurrence;
 use super::section::SectionTables;
 use crate::OrdinalMap;
+use crate::parallel::yield_core;
 
 /// A longer group is freed after its term, so that the groups do not all keep their peak sizes.
 const MAX_REUSED_LENGTH: usize = 1 << 18;
@@ -53,6 +54,7 @@ impl FieldGroup {
     /// Merges the ascending entries before and from `start`, which share no document. Only the first
     /// run is copied to `buffer`, so it should be the shorter one.
     pub fn merge_last_run(&mut self, start: usize, buffer: &mut Self) {
+        yield_core();
         let (ordinals, positions) = (&mut self.ordinals[..], &mut self.positions[..]);
         let Some(&first) = ordinals.get(start) else { return };
         let mut target = ordinals[..start].partition_point(|&ordinal| ordinal < first);

@@ -50,6 +50,7 @@ pub fn radix_sort_by_key<T: Copy>(values: &mut [T], get_key: impl Fn(&T) -> u32)
     let mut offsets = vec![0u32; 1 << digit_bits];
     let digit_mask = offsets.len() - 1;
     for pass in 0..pass_count {
+        crate::parallel::yield_core();
         let get_digit = |value: &T| (get_key(value) >> (pass * digit_bits)) as usize & digit_mask;
         offsets.fill(0);
         source.iter().for_each(|value| offsets[get_digit(value)] += 1);

@@ -8,6 +8,7 @@ use lockstep_codec::encoding::{
 };
 
 use super::Occurrence;
+use crate::parallel::yield_core;
 
 /// A reader may load this many bytes from any offset within the records.
 pub(super) const PADDING_BYTES: usize = 16;
@@ -56,6 +57,7 @@ impl<'a> Records<'a> {
     /// Calls `visit` with the bytes from each suffix on, the length of the suffix, and the occurrence.
     #[inline(always)]
     pub fn visit_records(self, mut visit: impl FnMut(&'a [u8], usize, Occurrence)) {
+        yield_core();
         let (bytes, mut offset, mut ordinal) = (self.bytes, 0, self.first_ordinal);
         for _ in 0..self.record_count {
             prefetch_line(bytes, offset + PREFETCH_BYTES);

@@ -11,6 +11,7 @@ use super::dictionary::{Node, Offsets};
 use super::field_groups::{FieldGroup, FieldGroups};
 use super::section::{InlineFormat, SectionTables, Shard};
 use super::{ANY_FIELD, ANY_TITLE, Occurrence, is_union_field, radix_sort_by_key};
+use crate::parallel::yield_core;
 
 /// Fewer occurrences of a term in a field are stored inline.
 pub(super) const MIN_LIST_LENGTH: usize = 48;
@@ -185,6 +186,7 @@ impl ShardPostings {
 
     /// Returns the index of the list.
     fn write_list(&mut self, label: ListLabel, ordinals: &[u32], positions: &[u32]) -> u32 {
+        yield_core();
         if positions.is_empty() && self.is_dense(label.field, ordinals.len()) {
             self.lists.write_bitmap(label, ordinals);
         } else {
@@ -286,6 +288,7 @@ impl ShardPostings {
 
     /// Writes the union of `ordinals` and the lists `inputs`, and returns its index.
     fn write_united(&mut self, field: u32, mut ordinals: Vec<u32>, inputs: &[u32]) -> u32 {
+        yield_core();
         let inputs = inputs.iter().map(|&index| self.lists.get_list(index));
         let total =
             ordinals.len() + inputs.clone().map(|list| list.entry_count as usize).sum::<usize>();
@@ -297,6 +300,7 @@ impl ShardPostings {
             let mut words = vec![0; self.document_count.div_ceil(64)];
             set_bits(&mut words, 0, &ordinals);
             for list in inputs {
+                yield_core();
                 // `add_to_bitset` decodes all entries at once, and a repeated word has many.
                 if list.entry_count / 4 > list.document_count {
                     list.visit_entries(|ordinals, _| set_bits(&mut words, 0, ordinals));

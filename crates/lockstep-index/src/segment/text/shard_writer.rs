@@ -11,6 +11,7 @@ use super::shard_postings::ShardPostings;
 use super::suffix_filter::build_suffix_filter;
 use super::word_filter::build_word_filter;
 use crate::analysis::{MIN_PARTIAL_KEY_BYTES, Namespace, PAIR_SEPARATOR};
+use crate::parallel::{yield_core, yield_periodically};
 
 const MAX_WORD_BUCKET_TERMS: usize = 12;
 /// Other terms get no typo search, so their buckets favor size over lookup time.
@@ -71,6 +72,7 @@ impl ShardWriter {
     /// Records the term whose postings were written last.
     #[inline]
     fn push_term(&mut self, suffix: &[u8]) {
+        yield_periodically(self.terms.len());
         let previous = &self.term_bytes[self.terms[self.terms.len().saturating_sub(2)].text_end..];
         self.shared_lengths.push(count_shared_bytes(previous, suffix) as u8);
         append_short_bytes(&mut self.term_bytes, suffix);
@@ -129,6 +131,7 @@ impl ShardWriter {
             );
         }
 
+        yield_core();
         let has_own_term =
             self.terms[terms.start].text_end + depth == self.terms[terms.start + 1].text_end;
         let mut first = terms.start + usize::from(has_own_term);

@@ -10,6 +10,7 @@ use lockstep_codec::encoding::prefetch_line;
 
 use super::Occurrence;
 use super::records::Records;
+use crate::parallel::{sort_by_unique_key, yield_core};
 
 /// The cache fits in the level 2 cache of a core.
 const MAX_CACHE_LENGTH: usize = 1 << 15;
@@ -119,7 +120,8 @@ impl TermTable {
     fn sort_keys(&mut self) -> Vec<TermKey> {
         let mut keys = std::mem::take(&mut self.keys);
         keys.swap_remove(0);
-        keys.sort_unstable();
+        sort_by_unique_key(&mut keys, |&key| key);
+        yield_core();
         if !self.tails.is_empty() {
             let has_tie = |left: &TermKey, right: &TermKey| {
                 has_full_head(*left) && get_head(*left) == get_head(*right)
@@ -165,6 +167,7 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
         total
     }));
     // Each identifier becomes the index of its record in the result.
+    yield_core();
     for id in &mut ids {
         let counter = &mut counters[*id as usize];
         *id = std::mem::replace(counter, *counter + 1);

@@ -239,7 +239,7 @@ fn run_seed(seed: u64) -> Simulation {
         _directory: directory,
     };
     simulation.run_tasks(&tasks);
-    // A scrub waits for spare CPU time, so the shards wait together.
+    // A scrub limits its rate, so the shards scrub together.
     std::thread::scope(|scope| {
         for engine in simulation.shards.engines.iter().filter(|_| seed.is_multiple_of(5)) {
             let position = engine.get_version().unwrap().position;

@@ -10,7 +10,7 @@ use super::{ColumnsBuilder, MergeInput, OrdinalTranslation, write_merged_section
 use crate::FlatDocument;
 use crate::columns::Columns;
 use crate::columns::layout::ColumnKind;
-use crate::parallel::{map_in_parallel, split_range};
+use crate::parallel::{map_in_parallel, split_range, yield_periodically};
 use crate::segment::Schema;
 use crate::storage::{FileStore, SpilledFile, spill_bytes};
 
@@ -46,6 +46,7 @@ pub(crate) struct ChunkWriter<'a> {
 impl ChunkWriter<'_> {
     /// Ordinals must ascend. Returns the values of the canonical document `json`.
     pub fn add_document<'b>(&'b mut self, ordinal: u32, json: &'b str) -> FlatDocument<'b> {
+        yield_periodically(ordinal as usize);
         if self.builder.estimate_heap_bytes() > MAX_BUILDER_BYTES || self.permit.is_some() {
             self.finish_chunk();
             (self.first_ordinal, self.permit) = (ordinal, None);

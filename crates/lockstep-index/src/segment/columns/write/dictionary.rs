@@ -7,6 +7,7 @@ use lockstep_codec::bitsets::contains_bit;
 use super::{Output, Scratch};
 use crate::columns::layout::{DictionaryLayout, FIRST_VALUE_CODE, TimestampLayout};
 use crate::columns::{ColumnValue, DATE_TIME_LENGTH, ValueKey};
+use crate::parallel::yield_periodically;
 
 /// The entry of an unused code in a code map. As an ordinal, it denotes a deleted document.
 pub(super) const UNUSED_CODE: u32 = u32::MAX;
@@ -57,6 +58,7 @@ impl<'a, Source: ValueSource> Dictionary<'a, Source> {
         let (mut text_bytes, mut tie_count, mut max_tie_count) = (0, 0, 0);
         let mut previous = None::<ColumnValue>;
         for (source_code, value) in source.iterate_values(|code| map[code as usize].get() == 0) {
+            yield_periodically(source_code as usize);
             if previous != Some(value) {
                 let tied = previous.replace(value).filter(|previous| previous.key == value.key);
                 let code = (FIRST_VALUE_CODE + value_count) as usize;

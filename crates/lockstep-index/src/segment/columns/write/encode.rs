@@ -9,6 +9,7 @@ use crate::columns::layout::{
     BitmapsLayout, ColumnLayout, FIRST_VALUE_CODE, PostingsLayout, QuantileLayout,
 };
 use crate::columns::rows::{LaneSource, RowTableBuilder};
+use crate::parallel::yield_core;
 
 /// A posting is a bitmap from one in this many documents.
 const BITMAP_RATIO: u32 = 1024;
@@ -105,6 +106,7 @@ fn write_postings(
         (Vec::new(), vec![0], vec![output.get_offset() as u64]);
     for (posting, code) in postings.clone().zip(0_u32..) {
         if posting.len() >= min_bitmap_length {
+            yield_core();
             let mut bitmap = Bitmap::of(posting);
             bitmap.run_optimize();
             output.append_bytes(&bitmap.serialize::<Portable>());

@@ -3,6 +3,7 @@
 use super::{Output, Scratch};
 use crate::columns::layout::ForwardLayout;
 use crate::columns::layout::MISSING_CODE;
+use crate::parallel::yield_periodically;
 
 /// A column is sparse when fewer than one in this many documents have the field.
 const SPARSE_RATIO: usize = 8;
@@ -91,6 +92,7 @@ impl Entries {
     pub fn iterate_rows(&self) -> impl Iterator<Item = (u32, &[u32])> + Clone {
         let (codes, ordinals, is_sparse) = (&self.codes[..], &self.ordinals, self.is_sparse());
         let rows = self.starts.windows(2).zip(0..).map(move |(bounds, row)| {
+            yield_periodically(row as usize);
             let ordinal = ordinals.as_ref().map_or(row, |ordinals| ordinals[row as usize]);
             (ordinal, &codes[bounds[0] as usize..bounds[1] as usize])
         });
@@ -111,7 +113,8 @@ impl Entries {
             return;
         }
         let (mut start, mut length) = (0, 0);
-        for end in &mut starts[1..] {
+        for (row, end) in starts[1..].iter_mut().enumerate() {
+            yield_periodically(row);
             codes[start..*end as usize].sort_unstable();
             for index in start..*end as usize {
                 if index == start || !is_same_value(codes[length - 1], codes[index]) {

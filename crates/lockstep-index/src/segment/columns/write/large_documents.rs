@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 
+use lockstep_cores::release_core;
 use parking_lot::{Condvar, Mutex};
 
 const MIN_LARGE_DOCUMENT_BYTES: usize = 1 << 20;
@@ -25,10 +26,12 @@ impl LargeDocumentPermit {
     #[inline]
     pub fn acquire(size_bytes: usize) -> Option<Self> {
         (size_bytes >= MIN_LARGE_DOCUMENT_BYTES && !HOLDS_PERMIT.replace(true)).then(|| {
-            let mut admitted_bytes = ADMITTED_BYTES.lock();
-            let is_full = |sum: &mut usize| *sum > 0 && *sum + size_bytes > MAX_ADMITTED_BYTES;
-            RELEASED.wait_while(&mut admitted_bytes, is_full);
-            *admitted_bytes += size_bytes;
+            release_core(|| {
+                let mut admitted_bytes = ADMITTED_BYTES.lock();
+                let is_full = |sum: &mut usize| *sum > 0 && *sum + size_bytes > MAX_ADMITTED_BYTES;
+                RELEASED.wait_while(&mut admitted_bytes, is_full);
+                *admitted_bytes += size_bytes;
+            });
             Self(size_bytes)
         })
     }

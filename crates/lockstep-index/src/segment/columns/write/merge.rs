@@ -16,7 +16,7 @@ use crate::columns::layout::{
 };
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{Column, ColumnOverlay, ColumnValue, Table};
-use crate::parallel::map_in_parallel;
+use crate::parallel::{map_in_parallel, yield_periodically};
 use crate::storage::FileStore;
 use crate::{Settings, get_top_level_name};
 
@@ -259,6 +259,7 @@ impl EntrySource for MergedColumn<'_> {
         for &ColumnPart { ref column, translation, newer, code_offset, .. } in &self.parts {
             let forward = column.open_forward();
             forward.visit_rows(|ordinal, slot| {
+                yield_periodically(ordinal as usize);
                 let target = match translation {
                     OrdinalTranslation::Identity => ordinal,
                     OrdinalTranslation::Offset(offset) => ordinal + offset,

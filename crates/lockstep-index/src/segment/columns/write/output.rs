@@ -8,6 +8,7 @@ use lockstep_codec::packed::PackedLayout;
 use serde::Serialize;
 
 use crate::columns::layout::{ColumnLayout, SectionLayout};
+use crate::parallel::yield_core;
 use crate::storage::FileStore;
 
 const MAX_BUFFERED_BYTES: usize = 256 << 10;
@@ -123,6 +124,7 @@ impl<'a> Output<'a> {
     ) -> PackedLayout {
         let (offset, mut length) = (self.get_offset(), 0);
         loop {
+            yield_core();
             let batch = values.by_ref().take(PACKED_BATCH_LENGTH);
             let batch = PackedLayout::write(&mut self.buffer, maximum, batch);
             self.buffer.truncate(batch.get_end_offset());

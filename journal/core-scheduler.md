@@ -1,0 +1,50 @@
+# Dividing the cores between searches and background jobs
+
+## Problem
+
+7761dc8 passed 1,668-1,879 searches/s per core beside a feed, and 60ca6d0 2,673-3,015, with equal peaks. 60ca6d0
+prepared in the idle scheduling class, where [a feed starved](bugs/feed-waits-for-idle-cpu.md). 7761dc8 used normal
+and nice threads, which delay searches by whole time slices. Under a CPU quota both saw idle CPUs, used up the quota,
+and had the kernel throttle the searches.
+
+**The rule:** background jobs run on the cores that requests leave, and on a guaranteed share if that is more.
+
+**Roofline.** A feed of `W` core-seconds that is visible after `T` seconds on `n` cores leaves searches
+`1 - W / (n * T)` of the node, since a limit of 20 ms allows no backlog. For `W` = 12, `T` = 7 and 8 cores that is
+79%. A scheduler can only reach this bound; a [cheaper feed](bulk-indexing.md) raises it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The idle class, with workers that step aside for the share | Not built. Any other process starves it, and a starved thread holds work that the job needs |
+| Nice values or short time slices | They know no quota, and the kernel wakes a worker on a busy CPU instead of a nice thread's. A slice of 0.3 ms for the workers: p99 22 ms against 24 |
+| Pausing threads with a signal | Not built: they may hold the allocator's locks |
+| **Cooperative scheduling** (`lockstep-cores`) | A job's thread holds a core and yields about every millisecond. The executor activates a worker only for each other core |
+
+The probes for spare time, the reserve workers, the restart of starved merges and the pacing of uploads are gone.
+
+## Steps
+
+One node with 6 million documents on 4 cores of a machine with a load average of 40-170, where a core's speed varied by
+20% within seconds. A replay client sent 9,500 searches/s, about 70% of the peak, beside a feed of 300 MB. Traces of
+`sched_switch` showed more than the latencies did.
+
+| Step | Idle CPU time while the feed waited |
+| --- | --- |
+| The demand rises after 1 ms of queueing and falls after 1 ms of idleness | 15% |
+| A worker without work gives up its core at once, and wakes the job's thread on its own CPU | 5-8% |
+| Every thread claims its CPU, and is woken on an unclaimed one | 2-5% |
+
+A wrong guess: that the kernel would put `n` runnable threads on `n` CPUs. On a busy machine it does not search for an
+idle CPU, and left two threads on one for 2-4 ms at a time. The claims replace the executor's own rule for that.
+
+Steps of 0.4, 0.5 and 1 ms for taking cores back did not differ beyond the noise.
+
+## Yield points
+
+A trace listed the code that ran for over 2.5 ms without yielding: 4.2 s of a feed and its merge at first, half of it in
+compression, and 1.6 s of the feed after a second round. What remains is sorting and single page faults. Requests wait
+2 ms for such a thread, and then share its core. After 50 ms it counts as blocked, so that no lock can stop a job.
+
+A yield point reads the clock, and `lockstep_cores` took 0.2% of a preparation in the profile.
