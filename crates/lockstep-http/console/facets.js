@@ -10,7 +10,7 @@ import { getParameter, getParameters } from "./state.js";
  * @property {Record<string, Record<string, number>>} [facetDistribution]
  * @property {Record<string, {min: number, max: number}>} [facetStats]
  *
- * @typedef {{q: string, filter: (string | string[])[]}} Selection
+ * @typedef {{q: string, filter: (string | string[])[], priceLists: string[]}} Selection
  */
 
 const CHOICE_PREFIX = "facet.";

@@ -28,6 +28,7 @@ export const getIndexPath = (uid, suffix) => `indexes/${encodeURIComponent(uid)}
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export async function renderSettings(signal) {
+  getElement("price-lists", HTMLElement).hidden = true;
   const uid = await selectIndex(signal);
   const settings = await fetchJson(getIndexPath(uid, "settings"), signal);
   setContent("content", createCard(`Settings of ${uid}`, createValue(settings)));

@@ -25,7 +25,7 @@ const VIEWS = new Map([
 
 /** The parameters that a change of another one invalidates, besides the positions in listings. */
 const DEPENDENT_PARAMETERS = new Map([
-  ["index", new RegExp(`^sort$|${FILTER_PATTERN.source}`)],
+  ["index", new RegExp(`^(sort|priceLists)$|${FILTER_PATTERN.source}`)],
   ["make", /^(model|year)$/],
   ["model", /^year$/],
 ]);

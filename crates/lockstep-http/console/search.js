@@ -1,7 +1,13 @@
 // Search as you type, with facets, pages and the freshness of each answer.
 
 import { fetchJson, getApiKey, ignoreForbidden } from "./api.js";
-import { createCard, createFreshnessBadge, createPageButton, setContent } from "./dom.js";
+import {
+  createCard,
+  createFreshnessBadge,
+  createPageButton,
+  getElement,
+  setContent,
+} from "./dom.js";
 import { addChoices, createFacet, listChosenFacets } from "./facets.js";
 import { MATCH_DELIMITER, createValue, formatCount, formatDuration } from "./format.js";
 import { getIndexPath, selectIndex } from "./indexes.js";
@@ -14,6 +20,7 @@ import { VEHICLE_FACETS, createVehicleSelector, getVehicleFilter } from "./vehic
  * @typedef {object} Settings
  * @property {string[]} sortableAttributes
  * @property {string | null} distinctAttribute
+ * @property {string} [priceListIndex]
  * @property {{maxTotalHits: number}} pagination
  *
  * @typedef {FacetResult & {hits: {_formatted?: object}[], totalHits: number, totalPages: number, processingTimeMs: number}} Result
@@ -49,17 +56,17 @@ async function listFacetNames(uid, settings, signal) {
 
 /**
  * `totalHits` stops at `maxTotalHits`. Beyond it, a listing gives the exact total of a search
- * without words, and facet counts give a lower bound.
+ * without words and price lists, and facet counts give a lower bound.
  * @type {(uid: string, settings: Settings | undefined, selection: Selection, result: Result, signal: AbortSignal) => Promise<string>}
  */
-async function describeTotal(uid, settings, { q, filter }, result, signal) {
+async function describeTotal(uid, settings, { q, filter, priceLists }, result, signal) {
   const counts = Object.values(result.facetDistribution ?? {}).flatMap(Object.values);
   const minimum = Math.max(result.totalHits, ...counts);
   if (minimum < (settings?.pagination.maxTotalHits ?? DEFAULT_MAX_TOTAL_HITS))
     return `${minimum > result.totalHits ? "At least " : ""}${formatCount(minimum, "hit")}`;
   /** @type {{total: number} | undefined} */
   const listing =
-    settings && !settings.distinctAttribute && !q.trim()
+    settings && !settings.distinctAttribute && !q.trim() && !priceLists.length
       ? await ignoreForbidden(
           fetchJson(getIndexPath(uid, "documents/fetch"), signal, { filter, limit: 0 }),
         )
@@ -86,6 +93,8 @@ export async function renderSearch(signal) {
   /** @type {Settings | undefined} */
   const settings = await ignoreForbidden(fetchJson(getIndexPath(uid, "settings"), signal));
   renderSortOrders(settings);
+  getElement("price-lists", HTMLElement).hidden =
+    !settings?.priceListIndex && !getParameter("priceLists");
   const allNames = await listFacetNames(uid, settings, signal);
   const hasVehicles = VEHICLE_FACETS.every((name) => allNames.includes(name));
   const otherNames = allNames.filter((name) => !(hasVehicles && VEHICLE_FACETS.includes(name)));
@@ -93,7 +102,11 @@ export async function renderSearch(signal) {
   const names = [...new Set([...otherNames.slice(0, MAX_FACET_COUNT), ...chosenNames])];
 
   const filter = [getParameter("filter").trim(), ...getVehicleFilter()].filter(Boolean);
-  const base = { q: getParameter("q"), filter };
+  const priceLists = getParameter("priceLists")
+    .split(",")
+    .map((list) => list.trim())
+    .filter(Boolean);
+  const base = { q: getParameter("q"), filter, priceLists };
   const page = Number(getParameter("page")) || 1;
   const common = { indexUid: uid, sortFacetValuesBy: "count" };
   const queries = [

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use harness::TestEngine;
-use lockstep_bench::workload::{Catalog, Change, Mix, Random, Revision, Schema, encode_id};
+use lockstep_bench::workload::{
+    Catalog, Change, Mix, PRICE_INDEX_UID, Random, Revision, Schema, encode_id,
+};
 use lockstep_index::Version;
 use lockstep_search::*;
 use lockstep_types::{
@@ -60,6 +62,9 @@ struct Options {
     /// Times only these kinds of request.
     #[arg(long, value_delimiter = ',')]
     kind: Vec<String>,
+    /// Applies none of the catalog's `--price-lists`.
+    #[arg(long)]
+    stored_prices: bool,
     /// Times worst cases and the other read routes instead of the search mix.
     #[arg(long)]
     worst_cases: bool,
@@ -85,6 +90,13 @@ fn load_catalog(engine: &TestEngine, catalog: &Catalog, update_count: u64) {
         for number in 1..=(update_count as f64 * catalog.compute_index_weight(index)) as u64 {
             apply_update(engine, catalog, index, number);
         }
+    }
+    for list in 0..catalog.price_list_count {
+        if list == 0 {
+            engine.update_settings(PRICE_INDEX_UID, &Catalog::build_price_index_settings());
+        }
+        let rows = catalog.encode_update(&catalog.get_contract(list).generate_feed(0));
+        engine.write_documents(PRICE_INDEX_UID, WriteMethod::Replace, rows);
     }
 }
 
@@ -257,6 +269,13 @@ fn generate_mix_request(
     if let Some(channel) = request.get_hidden_channel() {
         for query in body["queries"].as_array_mut().unwrap() {
             query["filter"] = format!("channel != {channel}").into();
+        }
+    }
+    if options.catalog.price_list_count > 0 && index == 0 && !options.stored_prices {
+        let list = Random::from_key(&[number, 1]).sample_zipf(options.catalog.price_list_count);
+        match body.get_mut("queries").and_then(Value::as_array_mut) {
+            Some(queries) => queries.iter_mut().for_each(|it| it["priceLists"] = json!([list])),
+            None => body["priceLists"] = json!([list]),
         }
     }
     (index as u64, request.kind.into(), body)

@@ -232,12 +232,15 @@ async fn has_shards(client: &Client, node: usize, shard_count: u16) -> bool {
 
 async fn load_sample(client: &Client) -> Result<()> {
     let submitter = TaskSubmitter::new(client, SAMPLE_TIMEOUT);
-    for (method, resource, body) in [
-        (Method::PATCH, "settings", sample::build_settings()),
-        (Method::POST, "documents", sample::generate_parts()),
+    let parts = sample::generate_parts();
+    let price_rows = sample::generate_price_rows(&parts);
+    for (method, path, body) in [
+        (Method::PATCH, format!("{SAMPLE_INDEX_PATH}/settings"), sample::build_settings()),
+        (Method::POST, format!("{SAMPLE_INDEX_PATH}/documents"), parts),
+        (Method::PATCH, "/indexes/prices/settings".into(), sample::build_price_index_settings()),
+        (Method::POST, "/indexes/prices/documents?primaryKey=id".into(), price_rows),
     ] {
-        let request =
-            TaskRequest::from_json(method, format!("{SAMPLE_INDEX_PATH}/{resource}"), &body);
+        let request = TaskRequest::from_json(method, path, &body);
         submitter.run_task(&request).await?;
     }
     Ok(())
@@ -256,6 +259,10 @@ fn print_instructions(nodes: &[NodeProcess], urls: &[String], has_key: bool, has
         "/cluster"
     };
     println!("\nOpen the console at {url}/ or try:\n\n  curl{authorization} '{url}{path}'");
+    if has_sample {
+        let [first, second] = sample::PRICE_LISTS;
+        println!("\nAdd &priceLists={first} or &priceLists={second} for the prices of one shop.");
+    }
     println!("\nKill a node by its pid to watch a failover. Ctrl-C stops the cluster.");
 }
 

@@ -1,9 +1,11 @@
-//! The sample catalog: invented parts with part numbers, fitment and stock by warehouse.
+//! The sample catalog: invented parts with part numbers, fitment, stock by warehouse and price lists.
 
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 const PART_COUNT: usize = 20_000;
+pub const PRICE_LISTS: [&str; 2] = ["north", "south"];
+const NET_PRICE_COUNT: usize = 500;
 const BRANDS: [&str; 10] = [
     "Altavo", "Brenner", "Corvex", "Duralis", "Eskar", "Fennec", "Granit", "Halden", "Ionix",
     "Jura",
@@ -46,7 +48,38 @@ pub fn build_settings() -> Value {
         "partNumberAttributes": ["partNumber", "crossReferences"],
         "filterableAttributes": ["brand", "category", "price", "fits", "stock"],
         "sortableAttributes": ["price"],
+        "priceListIndex": "prices",
     })
+}
+
+pub fn build_price_index_settings() -> Value {
+    json!({"priceListFormat": {"attribute": "price", "groupAttributes": ["brand", "category"]}})
+}
+
+/// Each shop has a factor for some brands, for one category and for the rest, and net prices for
+/// some of `parts`.
+pub fn generate_price_rows(parts: &Value) -> Value {
+    let random = &mut SmallRng::seed_from_u64(2);
+    let mut rows = Vec::new();
+    for list in PRICE_LISTS {
+        let brands = BRANDS.sample(random, 4).map(|brand| json!({"brand": brand}));
+        let mut groups = Vec::from_iter(brands);
+        groups.extend([json!({"category": choose_item(&PART_TYPES, random).1}), json!({})]);
+        for mut row in groups {
+            row["factor"] = (f64::from(random.random_range(60..=95)) / 100.0).into();
+            rows.push((list, row));
+        }
+        for id in rand::seq::index::sample(random, PART_COUNT, NET_PRICE_COUNT) {
+            let cents =
+                parts[id]["price"].as_f64().unwrap_or_default() * random.random_range(40.0..70.0);
+            rows.push((list, json!({"documentId": id, "price": cents.round() / 100.0})));
+        }
+    }
+    let complete_row = |(id, (list, mut row)): (usize, (&str, Value))| {
+        (row["id"], row["list"]) = (id.into(), list.into());
+        row
+    };
+    rows.into_iter().enumerate().map(complete_row).collect()
 }
 
 pub fn generate_parts() -> Value {
