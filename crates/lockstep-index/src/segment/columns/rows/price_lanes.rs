@@ -134,7 +134,9 @@ impl LaneFactors {
         for lane in self.lanes.iter().map(|(index, _)| Lane::new(segment.columns(), *index)) {
             let word = lane.get_word();
             if words[word].is_empty() {
-                gather_rows(segment, word, ordinals, 0..ordinals.len(), &mut words[word]);
+                let lanes = LaneSet::from_iter(self.lanes.iter().map(|(index, _)| *index));
+                let lanes = (word, lanes.select_word(segment, word));
+                gather_rows(segment, lanes, ordinals, 0..ordinals.len(), &mut words[word]);
             }
             extractors.push((word, lane.create_extractor()));
         }
