@@ -1,20 +1,20 @@
 //! The verdict on a batch, as a pure function of the reports of its shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use itertools::Itertools;
 use lockstep_types::{
     ApiError, AppliedPosition, BatchDecision, BatchResult, ShardId, ShardReport, TaskFacts,
-    TaskOutcome, Verdict,
+    TaskOutcome, TaskUid, Verdict,
 };
 use serde_json::{Map, Value};
 
-use super::facts::{Observation, Revision};
+use super::facts::{Correction, Observation, Revision};
 use super::field_limits::check_field_limits;
 use super::report::{IndexReport, MetadataChanges, Report, TaskReport, decode, encode};
 use crate::storage::create_corruption_error;
-use crate::task_error::{FailureStep, SelectionCounts};
+use crate::task_error::{FailureStep, Rejection, SelectionCounts};
 use crate::totals::{StoredTotals, TotalsChange};
 use crate::update::check_deleted_fraction;
 use crate::version::combine_digests;
@@ -34,14 +34,23 @@ pub(crate) fn combine_reports(
     let indexes = BTreeMap::from_iter(reports.iter().flat_map(|report| &report.indexes));
     let mut combiner = TaskCombiner::new(&indexes);
     let mut outcomes = Vec::with_capacity(header.task_count);
+    let mut first_revision = None::<(TaskUid, Revision)>;
     for (position, task_uid) in (0..header.task_count).zip(header.first_task_uid..) {
         let tasks = Vec::from_iter(reports.iter().filter_map(|it| it.tasks[position].as_ref()));
-        match combiner.combine_task(&tasks) {
-            Ok(error) => outcomes.push(TaskOutcome { details_json: sum_details(&tasks)?, error }),
-            Err(revision) => {
-                return Ok(Verdict::Revise { task_uid, facts: TaskFacts(encode(&revision)) });
+        let (error, correction) = combiner.combine_task(&tasks);
+        if let Some((_, revision)) = &mut first_revision {
+            if error.is_some() && tasks.iter().any(|task| task.rejection.is_none()) {
+                revision.expected_failures.insert(task_uid);
             }
+        } else if let Some(correction) = correction {
+            let expected_failures = BTreeSet::new();
+            first_revision = Some((task_uid, Revision { correction, expected_failures }));
+        } else {
+            outcomes.push(TaskOutcome { details_json: sum_details(&tasks)?, error });
         }
+    }
+    if let Some((task_uid, revision)) = first_revision {
+        return Ok(Verdict::Revise { task_uid, facts: TaskFacts(encode(&revision)) });
     }
     // Before a revision, partitions can differ in the primary key that a failed task has set.
     let mut all_indexes = reports.iter().flat_map(|report| &report.indexes);
@@ -94,47 +103,59 @@ impl<'a> TaskCombiner<'a> {
         Self { totals, changes }
     }
 
-    /// Returns the error of the next task, if it fails. `tasks` are its reports from all its shards.
-    fn combine_task(&mut self, tasks: &[&TaskReport]) -> Result<Option<ApiError>, Revision> {
+    /// Returns the error of the next task, and a correction if a partition has assumed something
+    /// wrong. `tasks` are its reports from all its shards.
+    fn combine_task(&mut self, tasks: &[&TaskReport]) -> (Option<ApiError>, Option<Correction>) {
         let mut rejections = Vec::from_iter(tasks.iter().filter_map(|it| it.rejection.clone()));
+        let Some((uid, _)) = tasks.first().and_then(|task| task.totals_change.as_ref()) else {
+            return (select_error(rejections), None);
+        };
+        let mut change = TotalsChange::default();
+        let changes = tasks.iter().filter_map(|task| task.totals_change.as_ref());
+        changes.for_each(|(_, part)| change.add_change(part));
+        let batch_change = &mut self.changes.entry(uid.clone()).or_default().totals;
+        let Some(totals) = self.totals.get_mut(uid.as_str()) else {
+            batch_change.add_change(&change);
+            return (select_error(rejections), None);
+        };
+
         let is_rejected_everywhere = rejections.len() == tasks.len();
-        if let Some((uid, _)) = tasks.first().and_then(|task| task.totals_change.as_ref()) {
-            let mut change = TotalsChange::default();
-            let changes = tasks.iter().filter_map(|task| task.totals_change.as_ref());
-            changes.for_each(|(_, part)| change.add_change(part));
-            if let Some(totals) = self.totals.get_mut(uid.as_str()) {
-                check_assumptions(tasks, totals)?;
-                let old_fields = totals.get_view().field_counts.clone();
-                totals.apply_change(&change);
-                if rejections.is_empty() {
-                    let new_fields = totals.get_view().field_counts;
-                    rejections.extend(check_field_limits(&old_fields, new_fields, true).err());
-                }
-                let error = check_feed(tasks).err();
-                rejections.extend(error.map(|it| FailureStep::DeletedFraction.reject(it)));
-            }
-            self.changes.entry(uid.clone()).or_default().totals.add_change(&change);
+        let mut new_totals = totals.clone();
+        new_totals.apply_change(&change);
+        if rejections.is_empty() {
+            let [old, new] = [&*totals, &new_totals].map(|it| it.get_view().field_counts);
+            rejections.extend(check_field_limits(old, new, true).err());
         }
-        let first = rejections.into_iter().min_by(|left, right| {
-            (&left.step, &left.error.message).cmp(&(&right.step, &right.error.message))
-        });
-        match first {
-            Some(rejection) if !is_rejected_everywhere => Err(Revision::Failure(rejection.error)),
-            rejection => Ok(rejection.map(|rejection| rejection.error)),
+        rejections
+            .extend(check_feed(tasks).err().map(|it| FailureStep::DeletedFraction.reject(it)));
+        let error = select_error(rejections);
+
+        let partitions = Vec::from_iter(tasks.iter().filter_map(|task| task.partition.as_ref()));
+        let observations = Vec::from_iter(partitions.iter().map(|it| &it.observation));
+        let facts = Observation::combine(&observations, totals);
+        let hash = observations[0].hash_inputs(totals, &facts);
+        let assumes_failure = partitions[0].assumes_failure;
+        let correction = if partitions.iter().any(|partition| partition.assumption_hash != hash)
+            || assumes_failure && error.is_none()
+        {
+            Some(Correction::Inputs(Box::new(totals.clone()), facts))
+        } else {
+            let has_effects = !assumes_failure && !is_rejected_everywhere;
+            error.clone().filter(|_| has_effects).map(Correction::Failure)
+        };
+        if error.is_none() {
+            *totals = new_totals;
+            batch_change.add_change(&change);
         }
+        (error, correction)
     }
 }
 
-/// `totals` are those before the task.
-fn check_assumptions(tasks: &[&TaskReport], totals: &StoredTotals) -> Result<(), Revision> {
-    let partitions = Vec::from_iter(tasks.iter().filter_map(|task| task.partition.as_ref()));
-    let observations = Vec::from_iter(partitions.iter().map(|partition| &partition.observation));
-    let facts = Observation::combine(&observations, totals);
-    let hash = observations[0].hash_inputs(totals, &facts);
-    if partitions.iter().all(|partition| partition.assumption_hash == hash) {
-        return Ok(());
-    }
-    Err(Revision::Inputs(Box::new(totals.clone()), facts))
+fn select_error(rejections: Vec<Rejection>) -> Option<ApiError> {
+    let first = rejections.into_iter().min_by(|left, right| {
+        (&left.step, &left.error.message).cmp(&(&right.step, &right.error.message))
+    });
+    first.map(|rejection| rejection.error)
 }
 
 /// The counts are incomplete only if an earlier step has failed.

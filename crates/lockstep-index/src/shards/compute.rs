@@ -5,20 +5,16 @@ use std::io;
 use std::sync::Arc;
 
 use lockstep_types::{
-    BatchInput, IndexOperation, Placement, ShardContext, ShardId, ShardReport, TaskInput,
+    BatchInput, IndexOperation, Placement, ShardContext, ShardId, ShardReport, TaskInput, TaskUid,
 };
 
-use super::facts::{Observation, Revision};
-use super::field_limits::check_field_limits;
-use super::report::{
-    IndexReport, PartitionReport, Report, ReportHeader, TaskReport, decode, encode,
-};
+use super::facts::{Correction, Revision};
+use super::report::{IndexReport, Report, ReportHeader, TaskReport, decode, encode};
 use super::split::{PreparedSplit, split_version};
+use super::task::{apply_to_partition, apply_to_whole};
 use crate::storage::{FileStore, create_corruption_error};
-use crate::task_error::{FailureStep, Rejection};
-use crate::totals::{StoredTotals, TotalsChange};
-use crate::update::{Preparation, TaskApplier, format_details};
-use crate::version::{GlobalFacts, Partition, hash_metadata};
+use crate::update::{Preparation, TaskApplier};
+use crate::version::{Partition, hash_metadata};
 use crate::{IndexView, MergePolicy, SettingsPatch, Version};
 
 /// A batch of a sharded cluster, and the version that it follows.
@@ -137,6 +133,16 @@ impl ShardBatch<'_> {
         self.place_index(version, uid);
     }
 
+    /// Returns the correction of the task `uid`, and whether it is expected to fail.
+    fn read_revision(&self, uid: TaskUid) -> io::Result<(Option<Correction>, bool)> {
+        let Some((&revised_uid, facts)) = self.context.revised_tasks.range(..=uid).next_back()
+        else {
+            return Ok((None, false));
+        };
+        let Revision { correction, expected_failures } = decode(&facts.0)?;
+        Ok(((revised_uid == uid).then_some(correction), expected_failures.contains(&uid)))
+    }
+
     /// Applies a local task to this shard's documents.
     pub fn compute_task(
         &self,
@@ -146,68 +152,25 @@ impl ShardBatch<'_> {
     ) -> io::Result<TaskReport> {
         let operation = task.operation.as_ref().expect("a local task has an operation");
         self.create_missing_index(version, task);
-        let revision = self.context.revised_tasks.get(&task.uid).map(|facts| decode(&facts.0));
-        let revised_inputs = match revision.transpose()? {
-            Some(Revision::Failure(error)) => {
-                return Ok(TaskReport {
-                    details_json: format_details(version, operation, Default::default()),
-                    rejection: Some(FailureStep::Task.reject(error)),
-                    ..TaskReport::default()
-                });
-            }
-            Some(Revision::Inputs(totals, facts)) => Some((*totals, facts)),
-            None => None,
-        };
         let uid = operation.index_uid().filter(|_| !operation.changes_index_list());
         let target = uid.and_then(|uid| Some((uid, version.indexes.get(uid)?.clone())));
-        let mut report = TaskReport::default();
-        if let Some((uid, index)) = target.as_ref().filter(|(_, index)| !index.is_whole()) {
-            let observation = Observation::new(index, operation, task.payload.as_ref());
-            let (totals, facts) = revised_inputs
-                .unwrap_or_else(|| (index.get_global_totals().into(), observation.guess_facts()));
-            let assumption_hash = observation.hash_inputs(&totals, &facts);
-            version.indexes.update_index(uid, |index| index.set_global_state(totals, facts));
-            report.partition = Some(PartitionReport { observation, assumption_hash, feed: None });
-        }
-
-        let mut result =
-            self.create_applier(version, task, preparation).run_operation(operation)?;
-        if let Some((uid, old)) = target.as_ref().filter(|(_, index)| index.is_whole()) {
-            let new_fields = version.indexes[*uid].field_distribution();
-            if let Err(rejection) = check_field_limits(old.field_distribution(), new_fields, false)
-            {
-                version.indexes.insert((*uid).to_owned(), old.clone());
-                result = Err(rejection);
+        let mut applier = self.create_applier(version, task, preparation);
+        match target {
+            Some((uid, index)) if index.is_whole() => {
+                apply_to_whole(applier, operation, uid, index)
+            }
+            Some((uid, index)) => {
+                apply_to_partition(applier, operation, (uid, index), self.read_revision(task.uid)?)
+            }
+            None => {
+                let result = applier.run_operation(operation)?;
+                if let (IndexOperation::CreateIndex { index_uid, .. }, Ok(_)) = (operation, &result)
+                {
+                    self.place_index(version, index_uid);
+                }
+                Ok(TaskReport::new(version, operation, result))
             }
         }
-        let counts = result.as_ref().copied().unwrap_or_default();
-        report.details_json = format_details(version, operation, counts);
-        report.rejection = result.err();
-        if let (IndexOperation::CreateIndex { index_uid, .. }, None) =
-            (operation, &report.rejection)
-        {
-            self.place_index(version, index_uid);
-        }
-        let Some((uid, old)) = target else { return Ok(report) };
-        let change =
-            TotalsChange::compute(&old.metadata.totals, &version.indexes[uid].metadata.totals);
-        if let Some(partition) = &mut report.partition {
-            // Later tasks of the batch assume that no other partition has changed.
-            version.indexes.update_index(uid, |index| {
-                let mut totals = StoredTotals::from(index.get_global_totals());
-                totals.apply_change(&change);
-                index.set_global_state(totals, GlobalFacts::default());
-            });
-            if let IndexOperation::WriteDocuments { full_feed: Some(feed), .. } = operation {
-                let counts = match report.rejection {
-                    Some(Rejection { step: FailureStep::Floor { counts, .. }, .. }) => counts,
-                    _ => counts.selection,
-                };
-                partition.feed = Some((feed.max_deleted_millionths, counts));
-            }
-        }
-        report.totals_change = Some((uid.to_owned(), change));
-        Ok(report)
     }
 
     /// `version` and `tasks` are the results of all local tasks.

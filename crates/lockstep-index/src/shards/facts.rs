@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_types::{ApiError, IndexOperation, VerifiedPayload, WriteMethod};
+use lockstep_types::{ApiError, IndexOperation, TaskUid, VerifiedPayload, WriteMethod};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twox_hash::XxHash3_128;
@@ -20,7 +20,15 @@ use crate::{IndexView, SettingsPatch};
 
 /// The content of `TaskFacts`.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Revision {
+pub(super) struct Revision {
+    pub correction: Correction,
+    /// The later tasks that seem to fail on some partitions. Until the next revision, all partitions
+    /// assume that they do, so that a batch of failing tasks does not need one round for each.
+    pub expected_failures: BTreeSet<TaskUid>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Correction {
     /// The totals before the task, and its other facts.
     Inputs(Box<StoredTotals>, GlobalFacts),
     /// The task fails, and so changes no document.

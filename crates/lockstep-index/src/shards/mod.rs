@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | `facts` | All that a task reads in the whole of its index |
 //! | `report` | The engine-defined parts of reports and decisions |
-//! | `compute`, `split`, `removal` | One shard's part of a batch |
+//! | `compute`, `task`, `split`, `removal` | One shard's part of a batch |
 //! | `combine` | The verdict, as a pure function of the reports |
 //! | `decision` | The effects of a decided batch on the indexes of other shards |
 
@@ -21,6 +21,7 @@ mod field_limits;
 mod removal;
 mod report;
 mod split;
+mod task;
 
 pub(crate) use self::combine::combine_reports;
 pub(crate) use self::compute::ShardBatch;

@@ -4,13 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use lockstep_types::{BatchUid, Digest, Placement, ShardId, TaskUid};
+use lockstep_types::{BatchUid, Digest, IndexOperation, Placement, ShardId, TaskUid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::facts::Observation;
+use crate::Version;
 use crate::task_error::{Rejection, SelectionCounts};
 use crate::totals::{StoredTotals, TotalsChange};
+use crate::update::{DocumentCounts, format_details};
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every collection has a known length")
@@ -58,7 +60,7 @@ pub(super) struct IndexReport {
 }
 
 /// The result of a task on one shard.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct TaskReport {
     /// Its values are counts of this shard's documents.
     pub(super) details_json: Option<String>,
@@ -69,11 +71,26 @@ pub(crate) struct TaskReport {
     pub(super) partition: Option<PartitionReport>,
 }
 
+impl TaskReport {
+    /// `version` is the state after the task.
+    pub(super) fn new(
+        version: &Version,
+        operation: &IndexOperation,
+        result: Result<DocumentCounts, Rejection>,
+    ) -> Self {
+        let counts = result.as_ref().copied().unwrap_or_default();
+        let details_json = format_details(version, operation, counts);
+        Self { details_json, rejection: result.err(), totals_change: None, partition: None }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PartitionReport {
     pub observation: Observation,
     /// The result of `Observation::hash_inputs` for what the shard has assumed.
     pub assumption_hash: u128,
+    /// Whether the shard has discarded the task's effects, whatever its own result.
+    pub assumes_failure: bool,
     /// For a full feed, its `max_deleted_millionths` and this partition's counts.
     pub feed: Option<(u32, SelectionCounts)>,
 }

@@ -70,15 +70,16 @@ impl StoredTotals {
         }
     }
 
+    /// A sum stops at 0. Only the reports of a batch that needs a revision can take it below that.
     pub fn apply_change(&mut self, change: &TotalsChange) {
-        self.document_bytes = self.document_bytes.wrapping_add_signed(change.document_bytes);
+        self.document_bytes = self.document_bytes.saturating_add_signed(change.document_bytes);
         for (&class, &difference) in &change.size_class_counts {
             let count = &mut self.size_class_counts[usize::from(class)];
-            *count = count.wrapping_add_signed(difference);
+            *count = count.saturating_add_signed(difference);
         }
         for (name, &difference) in &change.field_counts {
             let counts = Arc::make_mut(&mut self.field_counts);
-            match counts.get(name).unwrap_or(&0).wrapping_add_signed(difference) {
+            match counts.get(name).unwrap_or(&0).saturating_add_signed(difference) {
                 0 => counts.remove(name),
                 count => counts.insert(name.clone(), count),
             };

@@ -291,3 +291,15 @@ fn a_new_version_attribute_takes_its_kind_from_the_oldest_document_of_all_partit
         ]);
     }
 }
+
+#[test]
+fn many_tasks_that_each_fail_on_one_partition_need_one_revision() {
+    let cluster = &mut Cluster::new(3, false);
+    cluster.assert_equal_batch(&[Task::replace_documents(create_documents(0..100))]);
+    let create_update = |id: u32| {
+        Task::update_documents(json!([{ "id": id, (["price", "Price"][id as usize % 2]): 1 }]))
+    };
+    let decision = cluster.assert_equal_batch(&Vec::from_iter((0..100).map(create_update)));
+    assert_eq!(decision.result.outcomes.iter().filter(|it| it.error.is_some()).count(), 50);
+    assert_eq!(cluster.shards.revision_count, 1);
+}

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_index::{EngineOptions, LocalShards, MergePolicy};
 use lockstep_types::{
-    BatchDecision, BatchInput, IndexEngine, Placement, ShardContext, ShardSplit, TaskInput,
+    BatchDecision, BatchInput, IndexEngine, Placement, ShardContext, ShardReport, ShardSplit,
+    TaskInput,
 };
 use rand::prelude::*;
 
@@ -37,9 +38,11 @@ fn generate_tasks(seed: u64, random: &mut StdRng) -> Vec<Task> {
     let global_probability = *[0.0, 0.5, 1.0, 1.0].choose(random).unwrap();
     let id_count = *[2, 4, 10, 60].choose(random).unwrap();
     let time_probability = [0.2, 0.0, 1.0][seed as usize % 3];
+    let has_price_rows = random.random_bool(0.25);
     let generate_task = |task_uid| match random.random_bool(global_probability) {
         true => {
-            GlobalTaskGenerator { random, id_count, time_probability, task_uid }.generate_task()
+            GlobalTaskGenerator { random, id_count, time_probability, has_price_rows, task_uid }
+                .generate_task()
         }
         false => TaskGenerator { random, mode, task_uid }.generate_task(),
     };
@@ -74,11 +77,12 @@ impl Simulation {
             context.revised_tasks.clear();
             decision = self.shards.decide_batch(&batch, &mut context).unwrap();
         }
-        if self.random.random_bool(0.1) {
+        if self.random.random_bool(0.2) {
             // A member without the preparations or the cache must have the same reports.
             let shard = self.random.random_range(0..self.shards.engines.len());
+            let reports = self.compute_reports(&batch, &context, shard);
             self.reload_shard(shard, false);
-            assert_eq!(self.shards.decide_batch(&batch, &mut context.clone()).unwrap(), decision);
+            assert_eq!(self.compute_reports(&batch, &context, shard), reports);
         }
         if self.random.random_bool(0.1) {
             self.run_merges();
@@ -94,6 +98,19 @@ impl Simulation {
         }
         self.assert_shard_bytes(&decision);
         self.log.push((batch, context, decision));
+    }
+
+    /// Returns the report of `shard` before the first revision, and that after the last.
+    fn compute_reports(
+        &self,
+        batch: &BatchInput,
+        context: &ShardContext,
+        shard: usize,
+    ) -> [ShardReport; 2] {
+        [BTreeMap::new(), context.revised_tasks.clone()].map(|revised_tasks| {
+            let context = ShardContext { shard: shard as u32, revised_tasks, ..context.clone() };
+            self.shards.engines[shard].compute_shard_batch(batch, &context).unwrap()
+        })
     }
 
     fn assert_shard_bytes(&self, decision: &BatchDecision) {
@@ -184,7 +201,7 @@ impl Simulation {
                     engine.refresh_preparations().unwrap();
                 }
             }
-            let count = *[1, 1, 2, 3, 8].choose(&mut self.random).unwrap();
+            let count = *[1, 1, 2, 3, 8, 20].choose(&mut self.random).unwrap();
             let next_tasks = tasks.split_off(..count.min(tasks.len())).unwrap();
             let first_uid = self.reference.get_applied_count() as u64;
             for batch in

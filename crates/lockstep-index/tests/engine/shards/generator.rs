@@ -19,6 +19,8 @@ pub struct GlobalTaskGenerator<'a> {
     pub id_count: u64,
     /// The share of the versions that are times. The others are numbers.
     pub time_probability: f64,
+    /// Whether most documents are rows of price lists, and some settings require that.
+    pub has_price_rows: bool,
     pub task_uid: u64,
 }
 
@@ -74,6 +76,10 @@ impl GlobalTaskGenerator<'_> {
             (VERSION_ATTRIBUTE, version_probability, version),
             ("revision", 0.1, self.choose(&[json!(7), json!("1970-01-01T00:00:00Z"), json!("x")])),
         ];
+        if self.has_price_rows && self.random.random_bool(0.9) {
+            (document["list"], document["documentId"]) = (json!("dealer"), json!(width));
+            document["price"] = json!(1);
+        }
         for (name, probability, value) in fields {
             if self.random.random_bool(probability) {
                 document[name] = value;
@@ -123,6 +129,11 @@ impl GlobalTaskGenerator<'_> {
     }
 
     fn generate_settings(&mut self) -> Value {
+        if self.has_price_rows && self.random.random_bool(0.5) {
+            let formats =
+                [json!({ "attribute": "price" }), json!({ "attribute": "net" }), Value::Null];
+            return json!({ "priceListFormat": self.choose(&formats) });
+        }
         self.choose(&[
             json!({ "filterableAttributes": ["price", "color", "stock", "size"] }),
             json!({ "filterableAttributes": ["price", "stock", "size"], "versionAttribute": VERSION_ATTRIBUTE }),
