@@ -12,8 +12,10 @@
 
 mod acknowledgement;
 mod decider;
+mod participants;
 mod table;
 
 pub(crate) use acknowledgement::wait_for_task_decision;
 pub(crate) use decider::BatchDecider;
+pub(crate) use participants::Participants;
 pub(crate) use table::MemberReport;

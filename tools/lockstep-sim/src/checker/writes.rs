@@ -254,8 +254,9 @@ impl Checker {
                 "writes refused for an unavailable shard"
             }
             Err(error) => {
-                let is_invalid_split = error.code == ErrorCode::BadRequest
-                    && matches!(write.request.operation, TaskOperation::SplitShard(_));
+                let is_invalid_split =
+                    matches!(error.code, ErrorCode::BadRequest | ErrorCode::ReplicaUnavailable)
+                        && matches!(write.request.operation, TaskOperation::SplitShard(_));
                 let is_expected = is_invalid_split
                     || matches!(
                         error.code,

@@ -77,7 +77,7 @@ impl Simulation {
         })
     }
 
-    fn send_attempt(&self, index: usize, write_id: usize) -> Response {
+    pub(super) fn send_attempt(&self, index: usize, write_id: usize) -> Response {
         let (request, body) = self.checker.lock().writes.begin_attempt(write_id);
         let (response, checker) = (Response::default(), self.checker.clone());
         let (slot, body) =

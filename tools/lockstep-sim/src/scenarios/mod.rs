@@ -32,6 +32,7 @@ mod queue_polls;
 mod queue_refusals;
 mod random_order;
 mod replica;
+mod shard_decisions;
 mod staleness;
 mod stores;
 mod writes;

@@ -1,4 +1,5 @@
-//! The leader's side of a preparation: it asks every member, and decides when to stop waiting.
+//! The leader's side of a preparation: it asks every member of the task's shards, and decides when to
+//! stop waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use lockstep_types::{ApiError, ErrorCode, IndexOperation, NodeId, PayloadRef};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Preparation, PreparationFailure, PreparationReply, Preparer, TaskCost};
+use crate::placement::Participants;
 use crate::replica::join_member_names;
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
@@ -69,8 +71,9 @@ fn select_failure(
 }
 
 impl Preparer {
-    /// Has all replicas prepare a stored payload before its `RegisterTask` is proposed. Fails if no
-    /// majority can. A replica that is too far behind to try does not count against the write.
+    /// Has the replicas prepare a stored payload before its `RegisterTask` is proposed. Fails if no
+    /// majority can, or one of its shards is suspended. A replica that is too far behind to try does not
+    /// count against the write.
     pub async fn prepare_on_replicas(
         &self,
         operation: &IndexOperation,
@@ -78,13 +81,15 @@ impl Preparer {
         cost: TaskCost,
     ) -> Result<(), ApiError> {
         let deadline = Instant::now() + self.context.config.preparation_timeout;
+        self.check_shards_are_available(operation)?;
         loop {
             let preceding_task_uid =
                 self.context.consensus.read_state(|state| state.last_task_uid());
             let request =
                 Preparation { operation: operation.clone(), payload, preceding_task_uid, cost };
-            let Err(replies) = self.run_round(&request, deadline).await else { return Ok(()) };
-            match select_failure(&self.context.consensus.get_view().voter_sets, replies) {
+            let Err(failure) = self.run_round(&request, deadline).await else { return Ok(()) };
+            self.check_shards_are_available(operation)?;
+            match failure {
                 // A deletion frees space, so it runs without a preparation that does not fit.
                 Some(PreparationFailure::NoSpace) if is_deletion(operation) => return Ok(()),
                 Some(failure) => return Err(build_refusal(failure)),
@@ -93,9 +98,20 @@ impl Preparer {
         }
     }
 
-    /// Fails with the replies once they leave no majority.
-    async fn run_round(&self, request: &Preparation, mut deadline: Instant) -> Result<(), Replies> {
+    fn check_shards_are_available(&self, operation: &IndexOperation) -> Result<(), ApiError> {
+        self.context.consensus.read_state(|state| state.check_shards_are_available(operation, None))
+    }
+
+    /// Fails once the replies leave no majority, or a shard is suspended.
+    async fn run_round(
+        &self,
+        request: &Preparation,
+        mut deadline: Instant,
+    ) -> Result<(), Option<PreparationFailure>> {
         let (view, started_at) = (self.context.consensus.get_view(), Instant::now());
+        let participants = (self.context.consensus)
+            .read_state(|state| Participants::new(state, &view, &request.operation));
+        let member_ids = &participants.member_ids;
         let call_timeout = self.context.config.preparation_timeout + HOLDER_CHECK_INTERVAL;
         let call_member = async |id: NodeId, delay: Option<Duration>| {
             if let Some(delay) = delay {
@@ -105,19 +121,21 @@ impl Preparer {
             (id, self.context.endpoint.call(address, request, call_timeout).await.ok())
         };
         let mut calls =
-            FuturesUnordered::from_iter(view.members.keys().map(|id| call_member(*id, None)));
+            FuturesUnordered::from_iter(member_ids.iter().map(|id| call_member(*id, None)));
         let (mut replies, is_large) = (Replies::new(), request.cost == TaskCost::Large);
         loop {
+            self.check_shards_are_available(&request.operation).map_err(|_| None)?;
             let mut holders = self.leases.list_other_holders();
             holders.extend(self.leases.is_fresh().then_some(view.node_id));
             let pending = BTreeSet::from_iter(
-                view.members.keys().filter(|id| holders.contains(id) && !replies.contains_key(id)),
+                member_ids.iter().filter(|id| holders.contains(id) && !replies.contains_key(id)),
             );
             // If no replica can apply tasks, a large one holds up none that could proceed.
             let is_any_prepared =
                 replies.values().flatten().any(|it| *it == PreparationReply::Prepared);
-            match find_majority(&view.voter_sets, &replies) {
-                Majority::Impossible => return Err(replies),
+            let required_sets = participants.list_required_sets(&holders);
+            match find_majority(&required_sets, &replies) {
+                Majority::Impossible => return Err(select_failure(&required_sets, replies)),
                 Majority::Prepared if pending.is_empty() => return Ok(()),
                 Majority::Able if pending.is_empty() && !(is_large && is_any_prepared) => {
                     return Ok(());
@@ -143,7 +161,8 @@ impl Preparer {
             let check_time = deadline.min(Instant::now() + HOLDER_CHECK_INTERVAL);
             if let Ok(Some((id, reply))) = timeout_at(check_time, calls.next()).await {
                 // A large task waits until a majority has caught up and prepared it.
-                if reply == Some(PreparationReply::Skipped) && is_large && view.is_voter(id) {
+                let is_required = participants.may_be_required(id);
+                if reply == Some(PreparationReply::Skipped) && is_large && is_required {
                     calls.push(call_member(id, Some(RETRY_DELAY)));
                 }
                 replies.insert(id, reply);

@@ -4,6 +4,9 @@
 //! A member is *current* if it has published every batch that was decided a moment ago. A shard needs
 //! two members, or its only one, that are current, and as many equal reports on each of its batches.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +19,8 @@ use crate::replica::{
 
 /// How often the timeouts are checked.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+const MISSING_REPORTS_CAUSE: &str = "a batch lacks equal reports of its members";
 
 /// The part of a replica's message to the leader that concerns decisions.
 pub(crate) struct MemberReport {
@@ -271,7 +276,7 @@ impl DecisionTable {
                 }
             }
             (now >= seen_at + suspension_timeout && (is_undecidable || !may_agree))
-                .then_some(Action::Suspend(shard, "a batch lacks equal reports of its members"))
+                .then_some(Action::Suspend(shard, MISSING_REPORTS_CAUSE))
         })
     }
 }

@@ -1,0 +1,48 @@
+//! The members that work on a write before it is registered.
+
+use std::collections::BTreeSet;
+
+use lockstep_tasks::{FIRST_SHARD, TaskState};
+use lockstep_types::{IndexOperation, NodeId};
+
+use crate::consensus::ClusterView;
+
+/// The members that prepare a task: those of the shards that it will involve.
+pub(crate) struct Participants {
+    pub member_ids: BTreeSet<NodeId>,
+    /// The members of each involved shard that has no voters.
+    shard_members: Vec<BTreeSet<NodeId>>,
+    /// Empty unless the voters' shard is involved.
+    voter_sets: Vec<BTreeSet<NodeId>>,
+}
+
+impl Participants {
+    pub fn new(state: &TaskState, view: &ClusterView, operation: &IndexOperation) -> Self {
+        let mut member_ids = BTreeSet::from_iter(view.members.keys().copied());
+        let (mut shard_members, mut voter_sets) = (Vec::new(), view.voter_sets.clone());
+        if state.is_sharded() {
+            let mut shards = state.list_operation_shards(operation, None);
+            member_ids
+                .retain(|id| state.get_node_shard(*id).is_some_and(|it| shards.contains(&it)));
+            if !shards.remove(&FIRST_SHARD) {
+                voter_sets.clear();
+            }
+            shard_members
+                .extend(shards.into_iter().map(|id| &state.list_shard_node_ids(id) & &member_ids));
+        }
+        Self { member_ids, shard_members, voter_sets }
+    }
+
+    pub fn may_be_required(&self, node_id: NodeId) -> bool {
+        self.voter_sets.iter().chain(&self.shard_members).any(|ids| ids.contains(&node_id))
+    }
+
+    /// Returns the sets of which a majority each must prepare the task. A shard takes writes with
+    /// two working members, however many it has, so two of its `lease_holders` stand for it.
+    pub fn list_required_sets(&self, lease_holders: &BTreeSet<NodeId>) -> Vec<BTreeSet<NodeId>> {
+        let shard_sets = self.shard_members.iter().map(|members| {
+            Some(members & lease_holders).filter(|it| it.len() >= 2).unwrap_or(members.clone())
+        });
+        self.voter_sets.iter().cloned().chain(shard_sets).collect()
+    }
+}
