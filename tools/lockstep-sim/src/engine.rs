@@ -75,6 +75,8 @@ pub enum ReadFault {
 pub enum IndexFault {
     PanickingBatches,
     CorruptBatches,
+    /// Every report fails with an I/O error, while decided batches apply.
+    FailingReports,
     UnreadableFiles,
     NewerFormat,
     WrongScrubDigest,
@@ -398,6 +400,9 @@ impl IndexEngine for ModelEngine {
         batch: &BatchInput,
         context: &ShardContext,
     ) -> Result<ShardReport, EngineError> {
+        if self.has_index_fault(IndexFault::FailingReports) {
+            return Err(io::Error::from(ErrorKind::StorageFull).into());
+        }
         let state = self.begin_batch(batch)?.get_shard_state();
         state.compute_report(batch, context, || self.take_wrong_content())
     }

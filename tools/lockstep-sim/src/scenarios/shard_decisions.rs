@@ -10,7 +10,7 @@ use super::background_load::create_body;
 use super::client_operations::Response;
 use super::*;
 use crate::checker::Write;
-use crate::engine::PANICKING_INDEX;
+use crate::engine::{IndexFault, PANICKING_INDEX};
 use crate::sharded_workload::create_index_creation;
 
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -179,6 +179,29 @@ fn shard_that_runs_but_applies_nothing_stays_suspended() {
         simulation.set_stalled(&SHARD_HOSTS[1], false);
         simulation.wait_until(|simulation| !simulation.is_suspended(1));
         simulation.assert_prompt_write(leader, "second", &[leader]);
+    });
+}
+
+#[test]
+fn shard_that_fails_on_every_write_delays_the_others_ever_less() {
+    run_sharded_scenario!(|simulation, leader| {
+        let set_fault = |simulation: &Simulation, fault| {
+            SHARD_HOSTS[1].iter().for_each(|host| simulation.set_index_fault(*host, fault));
+        };
+        set_fault(simulation, Some(IndexFault::FailingReports));
+        let (end, mut delays) = (simulation.now + Duration::from_secs(50), Vec::new());
+        while simulation.now < end {
+            simulation.send_index_write(leader, "second", SMALL_BODY_BYTES);
+            let (result, duration) = simulation.time_write(leader, "third");
+            assert!(result.is_ok(), "{result:?}");
+            delays.extend(Some(duration).filter(|duration| *duration > WRITE_DURATION));
+            simulation.run_for_millis(200);
+        }
+        let is_short = |delay: &Duration| *delay <= Duration::from_secs(1) + WRITE_DURATION;
+        assert!(delays.len() <= 5 && delays[1..].iter().all(is_short), "{delays:?}");
+        set_fault(simulation, None);
+        simulation.wait_until(|simulation| !simulation.is_suspended(1));
+        simulation.assert_prompt_write(leader, "second", &SHARD_HOSTS[1]);
     });
 }
 

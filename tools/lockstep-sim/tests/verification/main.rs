@@ -2,7 +2,7 @@
 
 mod models;
 
-use lockstep_sim::{RunSummary, run_seed};
+use lockstep_sim::{RunSummary, run_seed, run_sharded_seed};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<RunSummary> {
@@ -30,6 +30,28 @@ fn fixed_seeds_pass_and_exercise_recovery() {
             "{counter}"
         );
     }
+}
+
+#[test]
+fn fixed_seeds_with_shards_pass_and_exercise_decisions() {
+    let run = |seed| {
+        run_sharded_seed(seed).unwrap_or_else(|error| {
+            panic!(
+                "{error}\nreproduce: cargo run -p lockstep-sim -- --shards --seed {seed} --log info"
+            )
+        })
+    };
+    let summaries: Vec<_> = (0..12).into_par_iter().map(run).collect();
+    for counter in [
+        "runs with progress without a shard",
+        "splits",
+        "tasks aborted",
+        "tasks that failed on some of their shards",
+        "writes refused for an unavailable shard",
+    ] {
+        assert!(summaries.iter().any(|it| it.counters.contains_key(counter)), "{counter}");
+    }
+    assert_eq!(run(0), summaries[0]);
 }
 
 #[test]

@@ -3,6 +3,10 @@
 //!
 //! A member is *current* if it has published every batch that was decided a moment ago. A shard needs
 //! two members, or its only one, that are current, and as many equal reports on each of its batches.
+//!
+//! Members can be current and still fail on every write, for example with full disks. A shard that was
+//! suspended for missing reports is therefore on *probation* until it next reports: it gets less time
+//! for a batch, and each further failure doubles the delay of its resumption.
 
 #[cfg(test)]
 mod tests;
@@ -19,6 +23,8 @@ use crate::replica::{
 
 /// How often the timeouts are checked.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(30);
 
 const MISSING_REPORTS_CAUSE: &str = "a batch lacks equal reports of its members";
 
@@ -67,6 +73,13 @@ struct AwaitedBatch {
     is_undecidable: bool,
 }
 
+struct Probation {
+    /// The last batch that has lacked the shard's reports.
+    batch: BatchRevision,
+    failed_at: Duration,
+    resumption_delay: Duration,
+}
+
 fn get_min_member_count(member_count: usize) -> usize {
     member_count.clamp(1, 2)
 }
@@ -78,6 +91,7 @@ pub(super) struct DecisionTable {
     awaited: Option<AwaitedBatch>,
     /// When each shard last had enough current members, or first appeared in this term.
     ready_times: BTreeMap<ShardId, Duration>,
+    probations: BTreeMap<ShardId, Probation>,
     /// The last two samples of the decided batch count, and the time of the newer one. A member with
     /// the older count is current.
     decided_counts: (u64, u64, Duration),
@@ -91,6 +105,7 @@ impl DecisionTable {
             members: BTreeMap::new(),
             awaited: None,
             ready_times: BTreeMap::new(),
+            probations: BTreeMap::new(),
             decided_counts: (decided_batch_count.saturating_sub(1), decided_batch_count, now),
             next_check_at: now,
         }
@@ -150,6 +165,9 @@ impl DecisionTable {
         let is_check_due = now >= self.next_check_at;
         self.observe_batch(state, is_check_due, now);
         let action = self.plan_combination(state);
+        if let Some(Action::Combine(_, reports)) = &action {
+            self.probations.retain(|shard, _| !reports.contains_key(shard));
+        }
         if !is_check_due {
             return action;
         }
@@ -239,7 +257,9 @@ impl DecisionTable {
             if suspension_count.is_some() {
                 self.ready_times.remove(&shard);
                 let is_ready = now < ready_at? + self.config.max_lag_behind_majority;
-                return is_ready.then_some(Action::Resume(shard));
+                let probation = self.probations.get(&shard);
+                let is_due = probation.is_none_or(|it| now >= it.failed_at + it.resumption_delay);
+                return (is_ready && is_due).then_some(Action::Resume(shard));
             }
             let last_ready_at = self.ready_times.entry(shard).or_insert(now);
             *last_ready_at = ready_at.unwrap_or_default().max(*last_ready_at);
@@ -275,8 +295,26 @@ impl DecisionTable {
                     member.must_recompute |= member.get_report(batch, shard).is_some();
                 }
             }
-            (now >= seen_at + suspension_timeout && (is_undecidable || !may_agree))
-                .then_some(Action::Suspend(shard, MISSING_REPORTS_CAUSE))
+            let timeout = match self.probations.contains_key(&shard) {
+                true => suspension_timeout.min(self.config.max_lag_behind_majority),
+                false => suspension_timeout,
+            };
+            (now >= seen_at + timeout && (is_undecidable || !may_agree)).then(|| {
+                self.record_failure(shard, batch, now);
+                Action::Suspend(shard, MISSING_REPORTS_CAUSE)
+            })
         })
+    }
+
+    fn record_failure(&mut self, shard: ShardId, batch: BatchRevision, now: Duration) {
+        let resumption_delay = match self.probations.get(&shard) {
+            None => Duration::ZERO,
+            Some(probation) if probation.batch == batch => return,
+            Some(probation) => (probation.resumption_delay * 2).clamp(
+                self.config.suspension_timeout.min(MAX_RESUMPTION_DELAY),
+                MAX_RESUMPTION_DELAY,
+            ),
+        };
+        self.probations.insert(shard, Probation { batch, failed_at: now, resumption_delay });
     }
 }
