@@ -1,6 +1,7 @@
 //! What the kernel knows about a client's connection. After a pause of this process, it tells the
 //! writes that waited in a socket from those that were sent since.
 
+use std::ops::Range;
 use std::os::fd::RawFd;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,8 @@ const HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
 /// A reading of the kernel's time since the last data is repeated if it takes longer than this.
 const MAX_READING_DURATION: Duration = Duration::from_millis(1);
 const MAX_READING_COUNT: usize = 16;
+/// The kernel rounds its ticks up to this unit.
+const AGE_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// The node may have been paused during a longer request, so those pipelined behind it have waited too.
 const MAX_REQUEST_DURATION: Duration = Duration::from_secs(2);
@@ -49,16 +52,17 @@ impl ClientSocket {
         self.responded_at.map(|time| time.elapsed())
     }
 
-    /// When the current request reached this machine, or had its turn if it was pipelined. The result
-    /// is never too late, and at most two kernel ticks and `MAX_READING_DURATION` too early.
-    pub(crate) fn get_arrival_time(&self) -> Instant {
-        self.get_last_data_time(self.responded_at)
+    /// Contains the time at which the current request reached this machine, or had its turn if it was
+    /// pipelined. The period lasts about two kernel ticks.
+    pub(crate) fn get_arrival_period(&self) -> Range<tokio::time::Instant> {
+        let period = self.get_last_data_period(self.responded_at);
+        period.start.into()..period.end.into()
     }
 
     /// Since when the client may have waited for the current request. This decides whether it may
     /// have timed out, and never the order of writes.
     pub(crate) fn get_wait_start_time(&self) -> Instant {
-        let time = self.get_last_data_time(self.responded_promptly_at);
+        let time = self.get_last_data_period(self.responded_promptly_at).start;
         let follows_handshake = self.responded_at.is_none()
             && self.accepted_at.elapsed() < HANDSHAKE_DURATION
             && self.accept_delay > HANDSHAKE_DURATION;
@@ -78,18 +82,21 @@ impl ClientSocket {
         size_bytes.into()
     }
 
-    fn get_last_data_time(&self, min_time: Option<Instant>) -> Instant {
-        let mut time = None;
+    fn get_last_data_period(&self, min_time: Option<Instant>) -> Range<Instant> {
+        let (tick, mut start, mut end) = (get_tick_duration(), None, None);
         for _ in 0..MAX_READING_COUNT {
-            // A stall after this line makes the result earlier, and never later.
+            // A stall between the two clock readings only widens the period.
             let started_at = Instant::now();
             let age = read_tcp_state(self.socket).unwrap_or_default().time_since_data;
-            time = started_at.checked_sub(age + get_tick_duration());
-            if started_at.elapsed() <= MAX_READING_DURATION {
+            let finished_at = Instant::now();
+            start = started_at.checked_sub(age + tick);
+            end = finished_at.checked_sub(age.saturating_sub(tick + AGE_RESOLUTION));
+            if finished_at - started_at <= MAX_READING_DURATION {
                 break;
             }
         }
-        time.max(min_time).unwrap_or(self.accepted_at)
+        let convert_bound = |time: Option<Instant>| time.max(min_time).unwrap_or(self.accepted_at);
+        convert_bound(start)..convert_bound(end)
     }
 }
 
@@ -172,11 +179,16 @@ mod tests {
         let (mut server, _) = listener.accept().unwrap();
         let socket = ClientSocket::new(server.as_raw_fd());
         for delay_millis in 0..15 {
+            let sent_at = Instant::now();
             client.write_all(b"a").unwrap();
             server.read_exact(&mut [0]).unwrap();
             let received_at = Instant::now();
             std::thread::sleep(Duration::from_millis(delay_millis));
-            assert!(socket.get_arrival_time() <= received_at, "read {delay_millis} ms late");
+            let Range { start, end } = socket.get_arrival_period();
+            assert!(start.into_std() <= received_at, "read {delay_millis} ms late");
+            assert!(end.into_std() + MAX_TICK_DURATION >= sent_at, "read {delay_millis} ms late");
+            let max_duration = 2 * get_tick_duration() + AGE_RESOLUTION + MAX_READING_DURATION;
+            assert!(end - start <= max_duration, "the period lasts {:?}", end - start);
         }
     }
 
@@ -191,15 +203,15 @@ mod tests {
         for _ in 0..25 {
             std::thread::sleep(MAX_REQUEST_DURATION / 20);
             let responded_at = Instant::now();
-            assert!(socket.get_arrival_time() < responded_at);
+            assert!(socket.get_arrival_period().start.into_std() < responded_at);
             socket.record_response();
-            assert!(socket.get_arrival_time() >= responded_at);
+            assert!(socket.get_arrival_period().start.into_std() >= responded_at);
         }
         std::thread::sleep(MAX_REQUEST_DURATION);
         let responded_at = Instant::now();
         socket.record_response();
         assert!(socket.get_wait_start_time().elapsed() >= MAX_REQUEST_DURATION);
-        assert!(socket.get_arrival_time() >= responded_at);
+        assert!(socket.get_arrival_period().start.into_std() >= responded_at);
     }
 
     /// The kernel has the times of the connection and of its last byte only, which are equal in both
@@ -235,7 +247,7 @@ mod tests {
         let min_time = Instant::now() - 2 * MAX_TICK_DURATION;
         client.write_all(b"b").unwrap();
         server.read_exact(&mut [0; 2]).unwrap();
-        assert!(socket.get_arrival_time() >= min_time);
+        assert!(socket.get_arrival_period().start.into_std() >= min_time);
         socket.record_response();
         assert!(socket.get_wait_start_time() >= min_time);
     }

@@ -80,7 +80,7 @@ fn build_pending_write(request: &mut Request, task: TaskRequest) -> ApiResult<Pe
         last_byte_time: request
             .body
             .watch_last_byte_time()
-            .or_else(|| Some(watch::channel(Some(socket?.get_arrival_time().into())).1)),
+            .or_else(|| Some(watch::channel(Some(socket?.get_arrival_period())).1)),
         ..Default::default()
     };
     // A task that an undo repeats shares its idempotency key with the nodes' attempts at it.

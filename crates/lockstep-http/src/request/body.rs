@@ -1,6 +1,7 @@
 //! Request bodies: content types, decompression, and the size, rate and concurrency limits.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ pub(crate) struct BodyReader {
     usage_guards: Vec<UsageGuard>,
     reservations: Vec<MemoryReservation>,
     is_finished: bool,
-    last_byte_time: Option<watch::Receiver<Option<Instant>>>,
+    last_byte_time: Option<watch::Receiver<Option<Range<Instant>>>>,
 }
 
 impl BodyReader {
@@ -172,7 +173,7 @@ impl BodyReader {
     }
 
     /// Receives the time at which the last byte of a write's body reached this machine.
-    pub(crate) fn watch_last_byte_time(&self) -> Option<watch::Receiver<Option<Instant>>> {
+    pub(crate) fn watch_last_byte_time(&self) -> Option<watch::Receiver<Option<Range<Instant>>>> {
         self.last_byte_time.clone()
     }
 

@@ -4,6 +4,7 @@
 //! be far slower than the network, and would leave that byte unnoticed in the socket's buffer.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,7 +47,7 @@ struct BufferedChunk {
 pub(super) struct ReadAhead {
     pub socket: ClientSocket,
     pub memory_budget: MemoryBudget,
-    pub last_byte_time: watch::Sender<Option<Instant>>,
+    pub last_byte_time: watch::Sender<Option<Range<Instant>>>,
 }
 
 impl ReadAhead {
@@ -133,7 +134,7 @@ impl ReadAhead {
 
     fn record_last_byte(&self) {
         if self.last_byte_time.borrow().is_none() {
-            self.last_byte_time.send_replace(Some(self.socket.get_arrival_time().into()));
+            self.last_byte_time.send_replace(Some(self.socket.get_arrival_period()));
         }
     }
 }
@@ -247,7 +248,8 @@ mod tests {
             tokio::time::sleep(READ_DELAY).await;
             assert_eq!(*time.borrow(), None, "the buffer has exceeded its limit");
             assert_eq!(chunks.count().await, chunk_count);
-            assert!(time.borrow().unwrap() < sent_at + READ_DELAY / 2, "the write is postdated");
+            let period = time.borrow().clone().unwrap();
+            assert!(period.start < sent_at + READ_DELAY / 2, "the write is postdated");
         }
     }
 

@@ -239,9 +239,8 @@ fn starved_leader_hands_over_between_regions() {
     });
 }
 
-/// The retry of a write reaches the new leader after a later write of the same document.
+/// The writes that wait for the new leader must reach it before the later ones of the same document.
 #[test]
-#[should_panic(expected = "the handover refused a write")]
 fn handover_between_regions_refuses_no_conflicting_write() {
     run_scenario(|simulation, leader, followers| {
         let links = (0..HOST_COUNT).flat_map(list_links);

@@ -33,6 +33,7 @@ mod queue_refusals;
 mod random_order;
 mod replica;
 mod shard_decisions;
+mod small_writes;
 mod staleness;
 mod stores;
 mod writes;

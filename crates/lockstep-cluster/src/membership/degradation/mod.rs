@@ -80,7 +80,8 @@ impl DelayMonitor {
                 view.get_leading_term().is_some() && view.list_other_voters().count() > 0;
             let mut round = None;
             if is_leading || Instant::now() < *self.requested_until.lock() {
-                round = Some(measure_round(&self.node).await);
+                let was_slow = self.rounds.borrow().iter().any(Round::is_slow);
+                round = Some(measure_round(&self.node, was_slow).await);
                 tracing::debug!(is_leading, ?round, "measured this node's delays");
             } else {
                 sleep(config.raft.heartbeat_interval).await;

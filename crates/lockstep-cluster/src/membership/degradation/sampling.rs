@@ -13,6 +13,9 @@ use crate::node_context::NodeContext;
 pub const ROUND_DURATION: Duration = Duration::from_secs(1);
 /// Intervals are random, so that samples do not lock onto the period of a CPU quota.
 const MAX_SAMPLE_INTERVAL_MILLIS: u64 = 100;
+/// Replaces it for the links of a node that was slow. With a loss rate of 10%, the probes at the
+/// longer interval miss every retransmission in about one of seven rounds.
+const MAX_SUSPECT_INTERVAL_MILLIS: u64 = 30;
 /// Just above TCP's minimum retransmission timeout. A probe that fails counts as this long.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A node that moves more bulk data in a round may fill the queues of its link and disk.
@@ -27,19 +30,27 @@ impl Request for Ping {
     const LANE: Lane = Lane::Control;
 }
 
-pub async fn measure_round(node: &NodeContext) -> Round {
+/// `was_slow` is whether one of the node's recent rounds was slow.
+pub async fn measure_round(node: &NodeContext, was_slow: bool) -> Round {
+    let link_millis =
+        if was_slow { MAX_SUSPECT_INTERVAL_MILLIS } else { MAX_SAMPLE_INTERVAL_MILLIS };
     let NodeContext { runtime, endpoint, consensus, config, .. } = node;
     let (view, started_at) = (consensus.get_view(), Instant::now());
     let (cpu_time, chunk_bytes) =
         (runtime.clock.get_cpu_time_per_core(), endpoint.get_chunk_bytes());
     let (cpu_delays, commit_ages, loopback, links) = join4(
-        collect_samples(node, |interval| runtime.clock.measure_wakeup_delay(interval)),
-        collect_samples(node, async |interval| {
+        collect_samples(node, MAX_SAMPLE_INTERVAL_MILLIS, |interval| {
+            runtime.clock.measure_wakeup_delay(interval)
+        }),
+        collect_samples(node, MAX_SAMPLE_INTERVAL_MILLIS, async |interval| {
             sleep(interval).await;
             consensus.get_log_commit_age()
         }),
-        measure_link(node, config.get_own_address()),
-        join_all(view.list_other_voters().map(|(_, member)| measure_link(node, &member.address))),
+        measure_link(node, config.get_own_address(), link_millis),
+        join_all(
+            view.list_other_voters()
+                .map(|(_, member)| measure_link(node, &member.address, link_millis)),
+        ),
     )
     .await;
     let (round_trips, link_delays) = links.into_iter().unzip();
@@ -58,8 +69,12 @@ pub async fn measure_round(node: &NodeContext) -> Round {
 
 /// Returns the minimum round trip to `address`, and the root mean square of the excess over it. The
 /// mean would hide retransmissions, which are rare but delay every message behind them.
-async fn measure_link(node: &NodeContext, address: &str) -> (Duration, Duration) {
-    let round_trips = collect_samples(node, async |interval| {
+async fn measure_link(
+    node: &NodeContext,
+    address: &str,
+    max_interval_millis: u64,
+) -> (Duration, Duration) {
+    let round_trips = collect_samples(node, max_interval_millis, async |interval| {
         sleep(interval).await;
         let started_at = Instant::now();
         match node.endpoint.call(address, &Ping, PROBE_TIMEOUT).await {
@@ -82,11 +97,12 @@ async fn measure_link(node: &NodeContext, address: &str) -> (Duration, Duration)
 /// Calls `take_sample` with random intervals to wait, until [`ROUND_DURATION`] has passed.
 async fn collect_samples<F: Future<Output = Duration>>(
     node: &NodeContext,
+    max_interval_millis: u64,
     take_sample: impl Fn(Duration) -> F,
 ) -> Vec<Duration> {
     let (deadline, mut samples) = (Instant::now() + ROUND_DURATION, Vec::new());
     loop {
-        let millis = 1 + node.runtime.random.generate_u64() % MAX_SAMPLE_INTERVAL_MILLIS;
+        let millis = 1 + node.runtime.random.generate_u64() % max_interval_millis;
         let interval = Duration::from_millis(millis);
         if Instant::now() + interval >= deadline && !samples.is_empty() {
             return samples;

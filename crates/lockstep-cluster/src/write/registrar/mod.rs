@@ -106,10 +106,15 @@ impl Registrar {
                 }
             };
             let lead = async {
-                // A write that has found no leader is repeated after one heartbeat interval.
-                let retried_at = Instant::now() + self.config.raft.heartbeat_interval * 3 / 2;
                 // Once this entry is applied, the state holds the outcome of every earlier proposal.
-                consensus.propose(term, Command::CloseWrites { request_ids: Vec::new() }).await?;
+                // Raft rejects it until a majority has answered. The attempts wait meanwhile, because
+                // the repetition of a rejected one would arrive behind later writes.
+                let barrier = Command::CloseWrites { request_ids: Vec::new() };
+                while consensus.propose(term, barrier.clone()).await.is_err() {
+                    sleep(self.config.raft.heartbeat_interval / 5).await;
+                }
+                // A rejected write is repeated after one heartbeat interval and one round trip.
+                let retried_at = Instant::now() + self.config.raft.heartbeat_interval * 3 / 2;
                 raise_initial_version(consensus, term).await?;
                 self.context.clock.wait_for_majority().await;
                 sleep_until(retried_at).await;
@@ -119,7 +124,6 @@ impl Registrar {
                 consensus.run_while_leading(term, lead).await
             {
                 tracing::debug!(%error, "the registration of writes is interrupted");
-                std::iter::from_fn(|| events.try_recv().ok()).for_each(reject_event);
                 sleep(self.config.raft.heartbeat_interval / 5).await;
             }
         }

@@ -17,7 +17,7 @@ use lockstep_types::versions::MIN_CLUSTER_VERSION;
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::attempts::{LocalState, SubmitTask, Submitter, build_unknown_outcome_error};
 use self::request::build_submission;
@@ -33,9 +33,6 @@ use super::registrar::Registrar;
 use crate::background_tasks::BackgroundTasks;
 use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
-
-/// How early `ClientState::last_byte_time` may be: two ticks of the slowest kernel, and the reading.
-const MAX_LAST_BYTE_TIME_ERROR: Duration = Duration::from_millis(21);
 
 /// A write that has reached the front of the queue, and blocks later writes to its indexes until it
 /// is registered. Dropping it abandons the write.
@@ -197,9 +194,13 @@ impl Writer {
                 drop(applied.changed().await);
             }
         };
-        timeout(self.node.config.write_timeout, wait)
-            .await
-            .map_err(|_| self.node.leader_calls.build_no_leader_error())
+        timeout(self.node.config.write_timeout, wait).await.map_err(|_| {
+            let version = self.node.read_state(TaskState::cluster_version);
+            match self.node.consensus.get_view().get_leader() {
+                Some(leader) => build_cluster_version_error(version, &leader.name),
+                None => self.node.leader_calls.build_no_leader_error(),
+            }
+        })
     }
 
     /// Returns the boot times between which the last byte arrived.
@@ -208,12 +209,12 @@ impl Writer {
         let (mut time, mut end) = (local.started_at, local.started_at);
         if let Some(mut receiver) = local.client.last_byte_time.clone() {
             // Without a sender the body is incomplete, and staging it fails.
-            let instant = receiver.wait_for(Option::is_some).await.ok().and_then(|time| *time);
+            let period = receiver.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
             // A stall between these readings widens the period.
-            let before = context.get_time();
-            let age = instant.map_or(Duration::ZERO, |it| it.elapsed());
-            time = before.saturating_sub(age);
-            end = context.get_time().saturating_sub(age.saturating_sub(MAX_LAST_BYTE_TIME_ERROR));
+            let (before, now, after) = (context.get_time(), Instant::now(), context.get_time());
+            let period = period.unwrap_or(now..now);
+            time = before.saturating_sub(now - period.start);
+            end = after.saturating_sub(now - period.end);
         }
         let Some(connection) = &local.client.connection else { return time..end };
         let now = context.get_time();
@@ -284,4 +285,13 @@ impl Writer {
         });
         Ok(HeldTask { last_task_uid, release, result })
     }
+}
+
+fn build_cluster_version_error(version: u32, leader_name: &str) -> ApiError {
+    let message = format!(
+        "The write was not registered, because this release needs cluster version \
+         {MIN_CLUSTER_VERSION}, and this node has applied only version {version} from the leader \
+         `{leader_name}`. If that leader runs an earlier release, upgrade it."
+    );
+    ApiError::new(ErrorCode::NoQuorum, message)
 }

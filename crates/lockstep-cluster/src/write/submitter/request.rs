@@ -1,5 +1,6 @@
 //! A client's write, and the submission that describes it to the leader.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -91,9 +92,9 @@ pub struct ClientState {
     pub connection: Option<Arc<dyn ClientConnection>>,
     /// The body size that the client announced, or 0.
     pub declared_bytes: u64,
-    /// Receives a lower bound of when the request's last byte reached this machine, which may be long
+    /// Receives the bounds of when the request's last byte reached this machine, which may be long
     /// before the body stream ends. If `None`, that was `request_age` ago.
-    pub last_byte_time: Option<watch::Receiver<Option<Instant>>>,
+    pub last_byte_time: Option<watch::Receiver<Option<Range<Instant>>>>,
 }
 
 pub(super) fn build_submission(
