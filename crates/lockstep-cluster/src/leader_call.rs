@@ -3,7 +3,7 @@
 //! The caller tracks whether any attempt may have reached the log. Only while none has can the
 //! request end in `no_quorum` (503); afterward it ends in success or `write_outcome_unknown` (500).
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,8 +97,8 @@ impl<R: LeaderRequest> Request for Attempt<R> {
 /// The ids of recent attempts. The answer "no effect" must also hold for a duplicated message.
 #[derive(Default)]
 struct RecentAttempts {
-    current: BTreeSet<u64>,
-    previous: BTreeSet<u64>,
+    current: HashSet<u64>,
+    previous: HashSet<u64>,
 }
 
 impl RecentAttempts {

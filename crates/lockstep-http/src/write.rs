@@ -149,7 +149,7 @@ fn start_submission<D: FnOnce() -> Value + Send + 'static>(
         task.client.request_age = arrived_at.elapsed();
         let result = node.submit_task(task, payload, build_details_json).await;
         if let Some(permit) = permit {
-            permit.finish_write(result.as_ref().ok().map(|task| task.uid)).await;
+            permit.finish_write(result.is_ok());
         }
         result
     });

@@ -54,8 +54,11 @@ pub struct PayloadConfig {
     pub disk_reserve_bytes: u64,
     /// The timeout of one call to a peer. The store's other timeouts are multiples of it.
     pub call_timeout: Duration,
-    /// The number of 16 KiB slots in the journal. While none is free, a write creates a file.
+    /// The number of preallocated 16 KiB slots in the journal.
     pub journal_slot_count: usize,
+    /// While no slot is free, the journal grows up to this multiple of its size. A write then creates
+    /// a file.
+    pub journal_growth_factor: usize,
     /// How long a payload stays in the journal before it moves to a file. It exceeds the usual time
     /// to the payload's deletion.
     pub journal_residence: Duration,
@@ -69,6 +72,7 @@ impl Default for PayloadConfig {
             disk_reserve_bytes: 256 << 20,
             call_timeout: Duration::from_secs(3),
             journal_slot_count: 1024,
+            journal_growth_factor: 8,
             journal_residence: Duration::from_secs(10),
         }
     }

@@ -18,7 +18,12 @@ pub(crate) type UploadId = u128;
 pub(crate) enum UploadContent {
     Inline(Bytes),
     Staged(AnnounceUpload),
+    /// Only in a [`StorePayload`], from cluster version 4: the [`GroupRecord`]s of several small
+    /// payloads in postcard, so that the leader encodes them once for all members.
+    Group(Bytes),
 }
+
+pub(crate) type GroupRecord<'a> = (PayloadRef, &'a [u8]);
 
 /// Tells a member to start copying an upload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +100,7 @@ pub(crate) struct ProbePayload(pub ReadChunk);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StorePayload {
     pub member_id: NodeId,
+    /// Of a group, its first payload.
     pub payload: PayloadRef,
     pub content: UploadContent,
     pub may_use_reserve: bool,

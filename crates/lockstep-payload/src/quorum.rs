@@ -7,13 +7,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::join_all;
 use lockstep_types::{NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::local::space::{Reserve, estimate_checkpoint_bytes};
 use crate::messages::call_peer;
-use crate::messages::{StorePayload, StoreStatus, UploadContent};
+use crate::messages::{GroupRecord, StorePayload, StoreStatus, UploadContent};
 use crate::relay::join_upload;
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
@@ -30,7 +31,37 @@ impl PayloadStore {
         voter_sets: &[BTreeSet<NodeId>],
         may_use_reserve: bool,
     ) -> Result<PayloadRef, PayloadError> {
-        let payload = PayloadRef { id, size_bytes: upload.size_bytes, hash: upload.hash };
+        let payload = upload.build_reference(id);
+        self.store_content(payload, &upload.content, voter_sets, may_use_reserve).await?;
+        Ok(payload)
+    }
+
+    /// Like [`Self::store_on_majority`] for several inline uploads, with one message for each
+    /// member. A member counts only if it has stored all of them. Needs cluster version 4.
+    pub async fn store_group_on_majority(
+        &self,
+        uploads: &[(PayloadId, &UploadDescriptor)],
+        voter_sets: &[BTreeSet<NodeId>],
+    ) -> Result<(), PayloadError> {
+        let records = Vec::<GroupRecord>::from_iter(uploads.iter().map(|(id, upload)| {
+            let UploadContent::Inline(bytes) = &upload.content else {
+                panic!("upload {id} of a group is not inline")
+            };
+            (upload.build_reference(*id), &bytes[..])
+        }));
+        let Some(&(first_payload, _)) = records.first() else { return Ok(()) };
+        let bytes = postcard::to_stdvec(&records).expect("the records have a known length");
+        self.store_content(first_payload, &UploadContent::Group(bytes.into()), voter_sets, false)
+            .await
+    }
+
+    async fn store_content(
+        &self,
+        payload: PayloadRef,
+        content: &UploadContent,
+        voter_sets: &[BTreeSet<NodeId>],
+        may_use_reserve: bool,
+    ) -> Result<(), PayloadError> {
         let members = self.get_members();
         let is_voter = |id: &NodeId| voter_sets.iter().any(|voters| voters.contains(id));
         let (voter_ids, other_ids): (Vec<_>, Vec<_>) =
@@ -43,7 +74,7 @@ impl PayloadStore {
         for (index, member_id) in voter_ids.into_iter().enumerate() {
             let share = other_ids.iter().copied().skip(index).step_by(relay_count);
             let relay_target_ids = share.filter(|_| index < relay_count).collect();
-            let content = upload.content.clone();
+            let content = content.clone();
             let request = StorePayload {
                 member_id,
                 payload,
@@ -73,7 +104,7 @@ impl PayloadStore {
                 candidates.remove(&member_id);
                 errors.insert(member_id, error);
             } else if holders.insert(member_id) && is_quorum(voter_sets, &holders) {
-                return Ok(payload);
+                return Ok(());
             }
         }
         Err(summarize_errors(&errors))
@@ -141,7 +172,7 @@ impl PayloadStore {
             return Err(PayloadError::Transfer(message));
         }
         self.relay_request(&request);
-        if let UploadContent::Inline(_) = request.content {
+        if !matches!(request.content, UploadContent::Staged(_)) {
             return self.store_locally(request).await.map(|()| StoreStatus::Durable);
         }
         if *self.state.is_catching_up.borrow() && !request.is_needed {
@@ -157,7 +188,25 @@ impl PayloadStore {
     }
 
     async fn store_locally(&self, request: StorePayload) -> Result<(), PayloadError> {
-        let (payload, content) = (request.payload, request.content.clone());
+        let StorePayload { payload, content, may_use_reserve, .. } = request;
+        let UploadContent::Group(bytes) = content else {
+            return self.store_payload(payload, content, may_use_reserve).await;
+        };
+        let records: Vec<GroupRecord> = postcard::from_bytes(&bytes)
+            .map_err(|error| PayloadError::Transfer(format!("the group is malformed: {error}")))?;
+        let stores = records.into_iter().map(|(payload, content)| {
+            let content = UploadContent::Inline(bytes.slice_ref(content));
+            self.store_payload(payload, content, may_use_reserve)
+        });
+        join_all(stores).await.into_iter().collect()
+    }
+
+    async fn store_payload(
+        &self,
+        payload: PayloadRef,
+        content: UploadContent,
+        may_use_reserve: bool,
+    ) -> Result<(), PayloadError> {
         let (files, config) = (&self.state.files, &self.state.config);
         let lock = files.lock_file(payload.id).await;
         self.check_not_obsolete(payload.id)?;
@@ -173,15 +222,12 @@ impl PayloadStore {
                 }
                 let content = VerifiedPayload { hash: payload.hash, bytes: Arc::new(bytes) };
                 lock.publish_pending_write(content.clone());
-                let reserve = if request.may_use_reserve {
-                    Reserve::default()
-                } else {
-                    files.get_write_reserve()
-                };
+                let reserve =
+                    if may_use_reserve { Reserve::default() } else { files.get_write_reserve() };
                 lock.write_small_payload(content, reserve).await?;
             }
             UploadContent::Staged(announcement) => {
-                let file = join_upload(self, announcement);
+                let file = join_upload(self, announcement.clone());
                 tokio::select! {
                     biased;
                     result = file.wait_until_durable(payload) => result?,
@@ -189,12 +235,14 @@ impl PayloadStore {
                         // The origin may be paused. The lock keeps a reader from asking other peers.
                         drop(lock);
                         file.wait_until_durable(payload).await?;
-                        return Box::pin(self.store_locally(request)).await;
+                        let content = UploadContent::Staged(announcement);
+                        return Box::pin(self.store_payload(payload, content, may_use_reserve)).await;
                     }
                 }
                 self.check_not_obsolete(payload.id)?;
                 lock.link_file(file, payload).await?;
             }
+            UploadContent::Group(_) => unreachable!("`store_locally` has split the group"),
         }
         files.checkpoint_bytes.fetch_add(estimate_checkpoint_bytes(payload.size_bytes), Relaxed);
         Ok(())

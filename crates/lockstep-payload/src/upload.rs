@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
 use lockstep_runtime::Priority;
-use lockstep_types::{ApiError, Digest, ErrorCode, VerifiedPayload};
+use lockstep_types::{ApiError, Digest, ErrorCode, PayloadId, PayloadRef, VerifiedPayload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
@@ -41,6 +41,15 @@ pub struct UploadDescriptor {
 }
 
 impl UploadDescriptor {
+    pub fn build_reference(&self, id: PayloadId) -> PayloadRef {
+        PayloadRef { id, size_bytes: self.size_bytes, hash: self.hash }
+    }
+
+    /// Whether the body travels in its descriptor.
+    pub fn is_inline(&self) -> bool {
+        matches!(self.content, UploadContent::Inline(_))
+    }
+
     /// Returns `None` for a body that is too large to travel in its descriptor.
     pub fn get_inline_content(&self) -> Option<VerifiedPayload> {
         let UploadContent::Inline(bytes) = &self.content else { return None };

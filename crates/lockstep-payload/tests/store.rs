@@ -41,6 +41,8 @@ async fn open_member(runtime: Runtime, directory: PathBuf, journal_slot_count: u
         chunk_bytes: CHUNK_BYTES,
         disk_reserve_bytes: 0,
         journal_slot_count,
+        // One slot stands for a journal that has reached its maximum size.
+        journal_growth_factor: if journal_slot_count == 1 { 1 } else { 8 },
         journal_residence: Duration::from_secs(3),
         ..PayloadConfig::default()
     };
@@ -317,6 +319,55 @@ async fn concurrent_payloads_share_a_slot_until_all_are_deleted() {
     let has_record = lockstep_payload::decode_journal(&read_journal())
         .any(|record| record == (kept.id, &contents[199][..]));
     assert!(has_record || member.get_path(kept).exists());
+}
+
+#[tokio::test]
+async fn group_reaches_every_member_and_fails_without_a_majority() {
+    let cluster = Cluster::start_with_journal(VOTER_COUNT + 3, 8).await;
+    let contents = Vec::from_iter([0, 1, 100, INLINE_BYTES].map(generate_content));
+    let uploads = contents.iter().map(|content| cluster.stage_content(content));
+    let uploads = futures::future::join_all(uploads).await;
+    let group = Vec::from_iter((0..).map(create_id).zip(uploads.iter().map(|it| &it.descriptor)));
+    let (store, voter_sets) = (&cluster.members[0].store, [(0..VOTER_COUNT).collect()]);
+    store.store_group_on_majority(&group, &voter_sets).await.unwrap();
+    for member in &cluster.members {
+        for ((id, upload), content) in group.iter().zip(&contents) {
+            wait_until(|| member.store.contains_payload(*id)).await;
+            member.assert_content(upload.build_reference(*id), content).await;
+        }
+    }
+
+    let group = [(create_id(10), group[0].1), (create_id(11), group[1].1)];
+    for member in &cluster.members[1..4] {
+        member.store.set_obsolete_predicate(|id| id == create_id(11));
+    }
+    assert!(store.store_group_on_majority(&group, &voter_sets).await.is_err());
+}
+
+#[tokio::test]
+async fn journal_grows_for_a_burst_keeps_it_through_a_restart_and_shrinks_again() {
+    let cluster = Cluster::start_with_journal(2, 2).await;
+    let member = &cluster.members[1];
+    let read_journal = || fs::read(member.directory.with_extension("journal")).unwrap();
+    let (initial_bytes, mut payloads) = (read_journal().len(), Vec::new());
+    for size_bytes in 1..=5 {
+        payloads.push(cluster.store_everywhere(&generate_content(size_bytes)).await);
+    }
+    let journal = read_journal();
+    assert_eq!(journal.len(), initial_bytes / 2 * 5);
+
+    let directory = member.directory.with_file_name("restarted");
+    fs::write(directory.with_extension("journal"), journal).unwrap();
+    let runtime = create_runtime(TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap();
+    let restarted = open_member(runtime, directory, 2).await;
+    assert!(payloads.iter().all(|payload| restarted.store.contains_payload(payload.id)));
+
+    member.store.delete_payloads(payloads[..4].iter().map(|it| it.id).collect()).await.unwrap();
+    cluster.store_everywhere(&generate_content(6)).await;
+    member.assert_content(payloads[4], &generate_content(5)).await;
+    member.store.delete_payloads(vec![payloads[4].id]).await.unwrap();
+    cluster.store_everywhere(&generate_content(7)).await;
+    assert_eq!(read_journal().len(), initial_bytes);
 }
 
 #[tokio::test]

@@ -50,6 +50,7 @@ pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
             disk_reserve_bytes: 16 << 10,
             call_timeout: choose_millis(&[600, 3000]),
             journal_slot_count: random.choose_item(&[0, 2, 12]),
+            journal_growth_factor: 2,
             journal_residence: choose_millis(&[20, 500, 10_000]),
         },
         replica: ReplicaConfig {

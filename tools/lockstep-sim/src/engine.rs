@@ -360,6 +360,10 @@ impl IndexEngine for ModelEngine {
         Ok(document_id.map(|id| WriteSet::new("id".into(), vec![(id, None)])))
     }
 
+    fn has_primary_key(&self, _: &str) -> bool {
+        true
+    }
+
     fn discard_preparation(&self, payload_hash: Digest) {
         self.state.lock().preparations.remove(&payload_hash);
     }

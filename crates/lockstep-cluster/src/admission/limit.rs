@@ -89,11 +89,6 @@ impl WriteLimit {
         is_excess
     }
 
-    /// Whether no other write to the index of `ticket` is pending.
-    pub fn is_alone(&self, ticket: &Ticket) -> bool {
-        self.pending_counts_by_index[&ticket.index_uid] == 1
-    }
-
     pub fn add_write(&mut self, index_uid: &str, now: Instant) -> Ticket {
         if self.pending_count == 0 && now - self.window.started_at > 2 * self.get_drain_time() {
             (self.limit, self.window) = (None, Window::new(now));

@@ -1,18 +1,16 @@
 //! Refuses the writes that exceed the cluster's capacity, on the node that receives them and before
 //! their bodies are parsed or staged.
 
-mod backlog;
 mod key_lookup;
 mod limit;
 
 use std::sync::Arc;
 
 use lockstep_tasks::{MAX_QUEUED_WRITE_COUNT, TaskState};
-use lockstep_types::{ApiError, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::backlog::Backlog;
 use self::key_lookup::KeyLookup;
 use self::limit::{Ticket, WriteLimit};
 use crate::background_tasks::BackgroundTasks;
@@ -48,7 +46,6 @@ struct State {
 pub struct WriteAdmission {
     consensus: Consensus,
     key_lookup: KeyLookup,
-    backlog: Backlog,
     state: Mutex<State>,
 }
 
@@ -65,8 +62,7 @@ impl WriteAdmission {
         let state = State { limit: WriteLimit::new(Instant::now()), term: 0, refusal_count: 0 };
         let (consensus, key_lookup) =
             (writer.node.consensus.clone(), KeyLookup::start(writer, tasks));
-        let backlog = Backlog::new(consensus.clone(), writer.node.replica.state.clone());
-        Arc::new(Self { consensus, key_lookup, backlog, state: state.into() })
+        Arc::new(Self { consensus, key_lookup, state: state.into() })
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -131,13 +127,8 @@ fn is_queue_full(state: &TaskState, index_uid: &str) -> bool {
 }
 
 impl WritePermit {
-    /// Returns when the response may be sent. The write's latency counts unless it includes an
-    /// election. `task_uid` is `None` if the write has failed.
-    pub async fn finish_write(self, task_uid: Option<TaskUid>) {
-        let is_alone = self.admission.state.lock().limit.is_alone(&self.ticket);
-        if let Some(uid) = task_uid.filter(|_| !is_alone) {
-            self.admission.backlog.wait_for_applier(uid).await;
-        }
+    /// The write's latency counts unless it includes an election.
+    pub fn finish_write(self, is_registered: bool) {
         let Some(term) = self.term.filter(|_| self.term == self.admission.get_leader_term()) else {
             return;
         };
@@ -145,7 +136,7 @@ impl WritePermit {
         if std::mem::replace(&mut state.term, term) != term {
             state.limit.reset_idle_latency();
         }
-        state.limit.record_finish(&self.ticket, task_uid.is_some(), Instant::now());
+        state.limit.record_finish(&self.ticket, is_registered, Instant::now());
     }
 }
 

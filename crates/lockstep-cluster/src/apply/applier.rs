@@ -475,7 +475,7 @@ impl Applier {
         let backlog = self.measure_backlog();
         if backlog.batch_count > 0 && self.state.get_progress().pending_restore.is_none() {
             if self.snapshots.observe_backlog(backlog) {
-                return;
+                return self.snapshots.transfer_if_faster(backlog).await;
             }
             tracing::warn!(?backlog, "the backlog is not shrinking; copying a newer checkpoint");
             if let Err(error) = self.transfer_snapshot().await {

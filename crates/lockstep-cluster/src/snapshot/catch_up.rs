@@ -4,6 +4,10 @@
 //! Replay continues only while the backlog reaches a new minimum in every period of
 //! `replay_progress_timeout`, so it ends. Each transfer round either halves the download or
 //! advances the [`CatchUpStage`], so a replica converges or reports that it cannot keep up.
+//!
+//! A replay is also given up once, if it has lasted as long as a copy would, and its rest would last
+//! twice as long. Where the estimate of the copy holds, a replica takes at most three times as long as
+//! by the faster way.
 
 use std::time::Duration;
 
@@ -11,6 +15,11 @@ use crate::replica::{CatchUpStage, ReplicaConfig};
 
 /// One replica throttles bulk writes for at most one part in this many of the time.
 const THROTTLE_PERIOD_FACTOR: u32 = 30;
+
+/// The assumed rate of a copy is the limit of a source, divided by this.
+const COPY_RATE_DIVISOR: u64 = 8;
+/// A copy is assumed to take `replay_progress_timeout` divided by this, apart from its bytes.
+const COPY_OVERHEAD_DIVISOR: u32 = 8;
 
 /// The work between the published version and the last finished batch.
 #[derive(Clone, Copy, Debug)]
@@ -20,10 +29,20 @@ pub(crate) struct Backlog {
     pub payload_bytes: u64,
 }
 
+#[derive(Debug)]
+struct ReplayPace {
+    started_at: Duration,
+    /// The last observation, and whether the interval before it was too slow.
+    observed_at: Duration,
+    applied_batch_count: u64,
+    was_slow: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct CatchUpTracker {
     /// The smallest backlog of this round, and when it was reached.
     minimum: Option<(Backlog, Duration)>,
+    pace: Option<ReplayPace>,
     previous_download_bytes: Option<u64>,
     stage: CatchUpStage,
     throttle_ends_at: Duration,
@@ -62,6 +81,36 @@ impl CatchUpTracker {
         now < *reached_at + config.replay_progress_timeout
     }
 
+    /// Records the replay's progress, and returns whether a copy would end sooner. The copy is assumed
+    /// to need all `checkpoint_bytes` of this replica's index, and the backlog's payloads on top.
+    pub fn is_copy_faster(
+        &mut self,
+        (applied_batch_count, backlog): (u64, Backlog),
+        checkpoint_bytes: u64,
+        config: &ReplicaConfig,
+        now: Duration,
+    ) -> bool {
+        let mut pace =
+            ReplayPace { started_at: now, observed_at: now, applied_batch_count, was_slow: false };
+        let payload_bytes =
+            if backlog.payload_bytes == u64::MAX { 0 } else { backlog.payload_bytes };
+        let copy_rate = (config.transfer_bytes_per_second / COPY_RATE_DIVISOR).max(1);
+        let copy_seconds = (config.replay_progress_timeout / COPY_OVERHEAD_DIVISOR).as_secs_f64()
+            + (checkpoint_bytes + payload_bytes) as f64 / copy_rate as f64;
+        let is_faster = self.pace.take().is_some_and(|last| {
+            let batch_count = applied_batch_count.saturating_sub(last.applied_batch_count);
+            let seconds_per_batch = (now - last.observed_at).as_secs_f64() / batch_count as f64;
+            pace.started_at = last.started_at;
+            // Without any progress, `observe_backlog` decides.
+            pace.was_slow = batch_count > 0
+                && seconds_per_batch * backlog.batch_count as f64 > 2.0 * copy_seconds;
+            // One slow interval may be a single bulk task.
+            pace.was_slow && last.was_slow && (now - pace.started_at).as_secs_f64() >= copy_seconds
+        });
+        self.pace = Some(pace);
+        is_faster && !self.has_completed_round()
+    }
+
     pub fn has_completed_round(&self) -> bool {
         self.previous_download_bytes.is_some()
     }
@@ -72,7 +121,7 @@ impl CatchUpTracker {
 
     /// Starts a new period of replay, after an attempt to transfer.
     pub fn restart_replay(&mut self) {
-        self.minimum = None;
+        (self.minimum, self.pace) = (None, None);
     }
 
     /// Records a completed transfer round that lacked `download_bytes`.
@@ -128,6 +177,44 @@ mod tests {
         tracker.restart_replay();
         let backlog = Backlog { batch_count: 999, payload_bytes: 0 };
         assert!(tracker.observe_backlog(backlog, &config, config.replay_progress_timeout * 9));
+    }
+
+    /// Replays 1,000 batches, of which `count_applied` gives the count at each of `seconds`. Returns the
+    /// second at which a copy starts.
+    fn find_copy_time(
+        seconds: impl IntoIterator<Item = u64>,
+        count_applied: impl Fn(u64) -> u64,
+        checkpoint_bytes: u64,
+    ) -> Option<u64> {
+        let (config, mut tracker) = (ReplicaConfig::default(), CatchUpTracker::default());
+        seconds.into_iter().find(|second| {
+            let (applied_count, now) = (count_applied(*second), Duration::from_secs(*second));
+            let backlog = Backlog { batch_count: 1000 - applied_count, payload_bytes: u64::MAX };
+            tracker.is_copy_faster((applied_count, backlog), checkpoint_bytes, &config, now)
+        })
+    }
+
+    #[test]
+    fn catching_up_takes_at_most_three_times_as_long_as_the_faster_way() {
+        for checkpoint_bytes in [0, 50 << 20, 1 << 30, 25 << 30] {
+            let copy_seconds = 3 + checkpoint_bytes / (32 << 20);
+            for replay_seconds in [1, 5, 10, 30, 100, 1000] {
+                let count_applied = |second| 1000 * second / replay_seconds;
+                let seconds = find_copy_time(0..replay_seconds, count_applied, checkpoint_bytes)
+                    .map_or(replay_seconds, |second| second + copy_seconds);
+                let case = format!("{checkpoint_bytes} bytes, a replay of {replay_seconds} s");
+                assert!(
+                    seconds <= replay_seconds.min(3 * copy_seconds + 2),
+                    "{seconds} s for {case}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn slow_bulk_task_before_many_small_ones_starts_no_copy() {
+        let count_applied = |second: u64| second.checked_sub(15).map_or(0, |it| 1 + 300 * it);
+        assert_eq!(find_copy_time([0, 15, 16, 17], count_applied, 0), None);
     }
 
     #[test]

@@ -112,6 +112,21 @@ impl SnapshotClient {
         self.catch_up.lock().observe_backlog(backlog, &self.context.config, self.context.get_time())
     }
 
+    /// Replaces a converging replay with a copy if that is faster. After a failure the replay continues.
+    pub async fn transfer_if_faster(&self, backlog: Backlog) {
+        let (config, now) = (&self.context.config, self.context.get_time());
+        let checkpoint = self.context.engine.get_committed_checkpoint();
+        let size_bytes = checkpoint.map_or(0, |checkpoint| sum_file_bytes(&checkpoint.files));
+        let progress = (count_batches(self.state.get_progress().staged_position), backlog);
+        if self.catch_up.lock().is_copy_faster(progress, size_bytes, config, now) {
+            tracing::info!(?backlog, "copying a newer checkpoint, which is faster than the replay");
+            if let Err(error) = self.transfer_from_members(SpacePolicy::KeepState).await {
+                tracing::info!(%error, "continuing the replay");
+            }
+            self.restart_replay();
+        }
+    }
+
     pub fn restart_replay(&self) {
         self.catch_up.lock().restart_replay();
     }

@@ -127,13 +127,18 @@ impl Submission {
 
     /// Whether the replicas copy the payload from the submitter.
     pub fn has_staged_payload(&self) -> bool {
-        self.upload.as_ref().is_some_and(|upload| upload.get_inline_content().is_none())
+        self.upload.as_ref().is_some_and(|upload| !upload.is_inline())
     }
 
     /// The hash of the client's idempotency key.
     pub fn get_client_key(&self) -> Option<[u8; 16]> {
         let key = self.record.idempotency_key;
         self.reserved_key.or((!key.is_generated).then_some(key.key))
+    }
+
+    /// Empty for a task that changes no index.
+    pub fn get_first_index_uid(&self) -> &str {
+        self.index_uids.first().map_or("", String::as_str)
     }
 
     pub fn get_payload_bytes(&self) -> u64 {

@@ -38,7 +38,9 @@ pub(crate) const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 /// Twice the capacity, with one retry of each refusal, takes 2.4 to 3.3.
 const REFUSALS_PER_ADMISSION: usize = 4;
 const MAX_REFUSAL_BURST: usize = 4096;
-const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+/// A shorter delay lets many clients exceed that rate: 10,000 would cause 100,000 refusals a second
+/// at 100 ms.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// A larger response draws on the memory budget until it has been sent.
 const MAX_SMALL_RESPONSE_BYTES: usize = 1 << 20;
 /// Tenant tokens are not stored, so those with equal hashes modulo this count share their permits.

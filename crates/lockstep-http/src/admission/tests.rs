@@ -137,6 +137,11 @@ async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
 
 #[tokio::test(start_paused = true)]
 async fn immediate_retries_cause_a_bounded_number_of_refusals() {
+    assert_bounded_refusals(100).await;
+    assert_bounded_refusals(1500).await;
+}
+
+async fn assert_bounded_refusals(client_count: usize) {
     let admission = start_admission(1, 8);
     let counts = std::cell::RefCell::new([0, 0]);
     let run_client = async |_| loop {
@@ -148,7 +153,7 @@ async fn immediate_retries_cause_a_bounded_number_of_refusals() {
         }
     };
     let _: Result<Vec<()>, _> =
-        timeout(Duration::from_secs(10), join_all((0..100).map(run_client))).await;
+        timeout(Duration::from_secs(10), join_all((0..client_count).map(run_client))).await;
     let [admission_count, refusal_count] = counts.into_inner();
     assert!(admission_count >= 9990, "admission_count is {admission_count}");
     // Without pacing, there are almost 100 refusals per admission.

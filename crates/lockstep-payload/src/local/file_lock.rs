@@ -5,18 +5,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_runtime::{Disk, OpenMode, Priority};
+use lockstep_runtime::{Disk, DiskSpace, OpenMode, Priority};
 use lockstep_types::{Digest, PayloadId, PayloadRef, VerifiedPayload};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::space::has_space;
 use super::staging::StagedFile;
 use super::{Entry, PayloadFiles, Reserve, check_space, select_priority, verify_file};
 use crate::PayloadError;
 
 /// With more slots in use, the journal's writes become rarer, so that each fills its slots better.
 const MAX_UNPACED_SLOT_COUNT: usize = 256;
-const GROUP_INTERVAL_PER_SLOT: Duration = Duration::from_micros(20);
+const GROUP_INTERVAL_PER_SLOT: Duration = Duration::from_micros(5);
 
 /// The exclusive right to create or delete the file of one id. Each blocking job holds a
 /// reference, so canceling its caller does not release the lock early.
@@ -43,12 +44,16 @@ pub(super) async fn run_journal_writer(mut queue: mpsc::Receiver<QueuedRecord>) 
         let (runtime, group) = (files.runtime.clone(), std::mem::take(&mut group));
         let write_group = move || {
             let disk = &*files.runtime.disk;
-            let fitting = group.iter().filter(|record| {
-                let size_bytes = (*record.content.bytes).as_ref().len() as u64;
-                check_space(disk, &files.directory, size_bytes, record.reserve).is_ok()
-            });
-            let records = fitting.map(|record| (record.lock.id, &record.content));
-            if let Err(error) = files.journal.write_records(disk, records) {
+            let write_records = |space: DiskSpace| {
+                let fitting = group.iter().filter(|record| {
+                    let size_bytes = (*record.content.bytes).as_ref().len() as u64;
+                    has_space(&space, size_bytes, record.reserve)
+                });
+                let records = fitting.map(|record| (record.lock.id, &record.content));
+                let reserve = Reserve::for_optional_write(files.reserve_bytes);
+                files.journal.write_records(disk, records, has_space(&space, 0, reserve))
+            };
+            if let Err(error) = disk.get_space(&files.directory).and_then(write_records) {
                 tracing::debug!(%error, "cannot write the payload journal");
             }
             files.journal.count_used_slots()
@@ -116,7 +121,7 @@ impl FileLock {
         let is_stored =
             self.files.journal.is_synced() && self.files.journal.get_content(self.id).is_some();
         if is_stored {
-            tokio::spawn(self.files.clone().evict_from_journal(self.id));
+            self.files.schedule_eviction(self.id);
         }
         is_stored
     }

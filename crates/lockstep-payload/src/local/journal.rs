@@ -8,10 +8,13 @@
 //! records of one fsync share slots, and a slot is free once all of its records are deleted. A freed
 //! slot keeps them, so a restart can bring back a deleted payload, which is then deleted again.
 //!
+//! A burst that fills the preallocated slots appends more, and the file is truncated again afterward.
+//!
 //! A slot with a read error may hold records, so it is not reused until it has been read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -35,7 +38,13 @@ pub(crate) struct Journal {
 
 #[derive(Default)]
 struct Slots {
+    /// The numbers of slots that are preallocated, that the file may have, and that it has.
+    min_count: usize,
+    max_count: usize,
+    count: usize,
+    /// Those below `min_count` come first.
     free_indexes: VecDeque<usize>,
+    free_appended_indexes: BTreeSet<usize>,
     /// By slot index, for each slot in use.
     record_counts: BTreeMap<usize, usize>,
     /// The slot index and the content of each record.
@@ -59,21 +68,47 @@ impl Slots {
             && !self.unreadable_indexes.contains(&slot_index)
         {
             self.record_counts.remove(&slot_index);
-            self.free_indexes.push_back(slot_index);
+            if slot_index < self.min_count {
+                self.free_indexes.push_back(slot_index);
+            } else if slot_index < self.count {
+                self.free_appended_indexes.insert(slot_index);
+            }
         }
+    }
+
+    fn take_free_index(&mut self) -> Option<usize> {
+        self.free_indexes.pop_front().or_else(|| self.free_appended_indexes.pop_first())
+    }
+
+    /// A file that could not be preallocated does not grow.
+    fn can_append(&self, slot_index: usize) -> bool {
+        (self.min_count..self.max_count).contains(&slot_index)
+    }
+
+    /// Removes the appended slots if all of them and half of the others are free. Returns whether it has.
+    fn remove_appended_slots(&mut self) -> bool {
+        let is_unused = self.count > self.min_count
+            && self.free_appended_indexes.len() == self.count - self.min_count
+            && self.free_indexes.len() >= self.min_count / 2;
+        if is_unused {
+            self.count = self.min_count;
+            self.free_appended_indexes.clear();
+        }
+        is_unused
     }
 }
 
 impl Journal {
-    /// Loads the records, and grows the file to `slot_count` slots if the disk has room. Blocks.
+    /// Loads the records, and preallocates the least of `slot_counts` if the disk has room. Blocks.
     pub fn open(
         disk: &dyn Disk,
         path: PathBuf,
-        slot_count: usize,
+        slot_counts: RangeInclusive<usize>,
         reserve: Reserve,
     ) -> io::Result<Self> {
         let directory = path.parent().expect("the journal is inside the data directory");
-        let size_bytes = (slot_count * SLOT_BYTES) as u64;
+        let (min_count, max_count) = slot_counts.into_inner();
+        let size_bytes = (min_count * SLOT_BYTES) as u64;
         // Writing zeros allocates the blocks, which a sparse file would do on each first use.
         let grow_file = || {
             check_space(disk, directory, size_bytes, reserve)?;
@@ -85,14 +120,17 @@ impl Journal {
         if let Err(error) = grow_file() {
             tracing::warn!(%error, path = %path.display(), "cannot preallocate the journal");
         }
-        let journal = Self { path: path.clone(), slots: Mutex::default() };
+        let slots = Slots { min_count, max_count, ..Slots::default() };
+        let journal = Self { path: path.clone(), slots: slots.into() };
         match disk.open_file(&path, OpenMode::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 journal.slots.lock().is_synced = true
             }
             Err(error) => return Err(error),
             Ok(file) => {
-                for slot_index in 0..file.get_size()? as usize / SLOT_BYTES {
+                let slot_count = file.get_size()? as usize / SLOT_BYTES;
+                journal.slots.lock().count = slot_count;
+                for slot_index in 0..slot_count {
                     journal.load_slot(&*file, slot_index);
                 }
                 match journal.sync_file(disk) {
@@ -184,19 +222,40 @@ impl Journal {
         self.slots.lock().record_counts.len()
     }
 
-    /// Whether a slot is free, and large enough for `content`.
+    /// Whether a slot is free or can be appended, and is large enough for `content`.
     pub fn has_room_for(&self, content: &VerifiedPayload) -> bool {
+        let slots = self.slots.lock();
+        let free_count = slots.free_indexes.len() + slots.free_appended_indexes.len();
         HEADER_BYTES + get_bytes(content).len() <= SLOT_BYTES
-            && self.is_synced()
-            && !self.slots.lock().free_indexes.is_empty()
+            && slots.is_synced
+            && (free_count > 0 || slots.can_append(slots.count))
     }
 
-    /// Durably stores those of `records` for which there is room, with one fsync. Blocks.
+    /// Durably stores those of `records` for which there is room, with one fsync. Appends slots only
+    /// with `may_grow`. Blocks. Calls must not overlap.
     pub fn write_records<'a>(
         &self,
         disk: &dyn Disk,
         records: impl Iterator<Item = (PayloadId, &'a VerifiedPayload)>,
+        may_grow: bool,
     ) -> io::Result<()> {
+        let (is_truncated, old_count) = {
+            let mut slots = self.slots.lock();
+            (slots.remove_appended_slots(), slots.count)
+        };
+        if is_truncated {
+            let file = disk.open_file(&self.path, OpenMode::OpenOrCreate)?;
+            file.set_size(file.get_size()?.min((old_count * SLOT_BYTES) as u64))?;
+        }
+        let mut new_count = old_count;
+        let mut take_slot = || {
+            let mut slots = self.slots.lock();
+            slots.take_free_index().or_else(|| {
+                let slot_index = Some(new_count).filter(|it| may_grow && slots.can_append(*it))?;
+                new_count += 1;
+                Some(slot_index)
+            })
+        };
         let (mut buffers, mut placements) = (Vec::<(usize, Vec<u8>)>::new(), Vec::new());
         for (id, content) in records {
             let record = encode_record(id, get_bytes(content));
@@ -205,15 +264,21 @@ impl Journal {
                     buffer.extend(record)
                 }
                 _ if record.len() > SLOT_BYTES => continue,
-                _ => match self.slots.lock().free_indexes.pop_front() {
+                _ => match take_slot() {
                     Some(slot_index) => buffers.push((slot_index, record)),
                     None => continue,
                 },
             }
             placements.push((buffers[buffers.len() - 1].0, id, content));
         }
-        let result = self.write_slots(disk, &buffers);
+        for (_, buffer) in buffers.iter_mut().filter(|(slot_index, _)| *slot_index >= old_count) {
+            buffer.resize(SLOT_BYTES, 0);
+        }
+        let result = self.write_slots(disk, &buffers, old_count);
         let mut slots = self.slots.lock();
+        if result.is_ok() {
+            slots.count = new_count;
+        }
         for (slot_index, id, content) in placements.into_iter().filter(|_| result.is_ok()) {
             slots.insert_record(slot_index, id, content.hash, get_bytes(content));
         }
@@ -221,12 +286,18 @@ impl Journal {
         result
     }
 
-    fn write_slots(&self, disk: &dyn Disk, buffers: &[(usize, Vec<u8>)]) -> io::Result<()> {
+    /// The file has `slot_count` slots, and `buffers` may append more.
+    fn write_slots(
+        &self,
+        disk: &dyn Disk,
+        buffers: &[(usize, Vec<u8>)],
+        slot_count: usize,
+    ) -> io::Result<()> {
         let Some(last_index) = buffers.iter().map(|(slot_index, _)| slot_index).max() else {
             return Ok(());
         };
         let file = disk.open_file(&self.path, OpenMode::OpenOrCreate)?;
-        if file.get_size()? < ((last_index + 1) * SLOT_BYTES) as u64 {
+        if file.get_size()? < (slot_count.min(last_index + 1) * SLOT_BYTES) as u64 {
             return Err(io::Error::other("the payload journal was truncated or removed"));
         }
         for (slot_index, buffer) in buffers {

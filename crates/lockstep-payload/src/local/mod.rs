@@ -24,6 +24,7 @@ use lockstep_types::versions::PAYLOAD_STORE;
 use lockstep_types::{Digest, PayloadId, PayloadRef, SharedBytes, VerifiedPayload};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until};
 
 use self::file_lock::{FileLock, QueuedRecord, run_journal_writer};
 use self::journal::Journal;
@@ -34,6 +35,8 @@ use crate::{PayloadConfig, compute_hash};
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const JOURNAL_RELOAD_INTERVAL: Duration = Duration::from_secs(10);
+/// The records that become due within this time share one wakeup.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 const STAGING_DIRECTORY: &str = "staging";
 /// A larger file is mapped instead of copied, and is processed at background priority.
 const MAX_COPIED_BYTES: u64 = 8 << 20;
@@ -51,7 +54,8 @@ pub(crate) struct PayloadFiles {
     pub journal: Journal,
     journal_queue: mpsc::Sender<QueuedRecord>,
     journal_residence: Duration,
-    eviction_lock: tokio::sync::Mutex<()>,
+    /// The records of the journal, with the times at which they move to files.
+    evictions: mpsc::UnboundedSender<(PayloadId, Instant)>,
     /// The content of small payloads whose write is in progress, so that reads need not wait.
     pub pending_writes: Mutex<BTreeMap<PayloadId, VerifiedPayload>>,
     /// The last holder of a lock removes it.
@@ -93,7 +97,9 @@ impl PayloadFiles {
         config: &PayloadConfig,
     ) -> io::Result<Arc<Self>> {
         let (disk, path) = (runtime.disk.clone(), directory.clone());
-        let (slot_count, reserve_bytes) = (config.journal_slot_count, config.disk_reserve_bytes);
+        let slot_counts =
+            config.journal_slot_count..=config.journal_slot_count * config.journal_growth_factor;
+        let reserve_bytes = config.disk_reserve_bytes;
         let spare_runtime = runtime.clone();
         let scan = move || {
             let spares = SpareFiles::open(spare_runtime, path.with_added_extension("spare"))?;
@@ -105,7 +111,7 @@ impl PayloadFiles {
                 Journal::open(
                     &*disk,
                     journal_path,
-                    slot_count,
+                    slot_counts,
                     Reserve::for_optional_write(reserve_bytes),
                 )?,
             ))
@@ -113,6 +119,7 @@ impl PayloadFiles {
         let (entries, spares, journal) = runtime.run_blocking(Priority::Foreground, scan).await?;
         let (journal_queue, queued_records) = mpsc::channel(MAX_QUEUED_RECORD_COUNT);
         tokio::spawn(run_journal_writer(queued_records));
+        let (evictions, due_records) = mpsc::unbounded_channel();
         let files = Arc::new(Self {
             journal_queue,
             write_queue_timeout: config.call_timeout,
@@ -124,14 +131,15 @@ impl PayloadFiles {
             reserve_bytes,
             checkpoint_bytes: AtomicU64::new(0),
             journal_residence: config.journal_residence,
-            eviction_lock: Default::default(),
+            evictions,
             pending_writes: Mutex::default(),
             locks: Mutex::default(),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
         });
         for (id, _) in files.journal.list_records() {
-            tokio::spawn(files.clone().evict_from_journal(id));
+            files.schedule_eviction(id);
         }
+        tokio::spawn(Self::run_evictions(Arc::downgrade(&files), due_records));
         tokio::spawn(Self::expire_spares(Arc::downgrade(&files)));
         tokio::spawn(Self::run_directory_repair(Arc::downgrade(&files)));
         tokio::spawn(Self::reload_journal(Arc::downgrade(&files)));
@@ -195,7 +203,7 @@ impl PayloadFiles {
             let reload = move || reader.journal.reload_unreadable_slots(&*reader.runtime.disk);
             let result = files.runtime.run_blocking(Priority::Background, reload).await;
             for id in result.unwrap_or_default() {
-                tokio::spawn(files.clone().evict_from_journal(id));
+                files.schedule_eviction(id);
             }
         }
     }
@@ -291,23 +299,38 @@ impl PayloadFiles {
         self.runtime.run_blocking(Priority::Background, read).await
     }
 
-    /// Moves the payload to a file after `journal_residence`, unless it is deleted by then. It
-    /// stays in the journal while the file would take the disk's reserve.
-    pub async fn evict_from_journal(self: Arc<Self>, id: PayloadId) {
-        loop {
-            tokio::time::sleep(self.journal_residence).await;
-            if self.journal.get_content(id).is_none() {
-                return;
+    /// Moves the payload to a file after `journal_residence`, unless it is deleted by then.
+    pub fn schedule_eviction(&self, id: PayloadId) {
+        self.evictions.send((id, Instant::now() + self.journal_residence)).unwrap_or_default();
+    }
+
+    /// Moves one payload at a time. Each move takes two fsyncs, and a commit of the log queues behind
+    /// all that are pending.
+    async fn run_evictions(
+        files: Weak<Self>,
+        mut records: mpsc::UnboundedReceiver<(PayloadId, Instant)>,
+    ) {
+        while let Some((id, due_at)) = records.recv().await {
+            if Instant::now() < due_at {
+                sleep_until(due_at + EVICTION_INTERVAL).await;
             }
-            // Each move takes two fsyncs, and a commit of the log queues behind all that are pending.
-            let _eviction_guard = self.eviction_lock.lock().await;
-            let lock = self.lock_file(id).await;
-            let Some(content) = self.journal.get_content(id) else { return };
-            let _permit = self.write_permits.acquire().await;
-            match lock.copy_to_file(content, Reserve::for_optional_write(self.reserve_bytes)).await
-            {
-                Ok(()) => return self.journal.remove_record(id),
-                Err(error) => tracing::debug!(%error, %id, "cannot move a payload to a file"),
+            let Some(files) = files.upgrade() else { return };
+            if files.journal.get_content(id).is_some() {
+                files.evict_from_journal(id).await;
+            }
+        }
+    }
+
+    /// The payload stays in the journal while its file would take the disk's reserve.
+    async fn evict_from_journal(self: &Arc<Self>, id: PayloadId) {
+        let lock = self.lock_file(id).await;
+        let Some(content) = self.journal.get_content(id) else { return };
+        let _permit = self.write_permits.acquire().await;
+        match lock.copy_to_file(content, Reserve::for_optional_write(self.reserve_bytes)).await {
+            Ok(()) => self.journal.remove_record(id),
+            Err(error) => {
+                tracing::debug!(%error, %id, "cannot move a payload to a file");
+                self.schedule_eviction(id);
             }
         }
     }

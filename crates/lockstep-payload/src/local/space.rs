@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use lockstep_runtime::Disk;
+use lockstep_runtime::{Disk, DiskSpace};
 
 /// The reserve never exceeds this fraction of the disk, so that a small disk stays usable.
 const MAX_RESERVE_DIVISOR: u64 = 8;
@@ -57,7 +57,14 @@ pub(crate) fn check_space(
     size_bytes: u64,
     reserve: Reserve,
 ) -> io::Result<()> {
-    let space = disk.get_space(path)?;
+    match has_space(&disk.get_space(path)?, size_bytes, reserve) {
+        true => Ok(()),
+        false => Err(io::ErrorKind::StorageFull.into()),
+    }
+}
+
+/// Whether `reserve` stays free after a write of `size_bytes`.
+pub(crate) fn has_space(space: &DiskSpace, size_bytes: u64, reserve: Reserve) -> bool {
     let is_privileged = reserve.admits_large_writes
         || (reserve.admits_small_writes && size_bytes <= MAX_PRIVILEGED_BYTES);
     let divisor = if is_privileged { PRIVILEGED_RESERVE_DIVISOR } else { 1 };
@@ -72,8 +79,5 @@ pub(crate) fn check_space(
     let lacks_inodes = space.inodes.filter(|_| reserve.base_bytes > 0).is_some_and(|inodes| {
         inodes.available_count < scale_reserve(MAX_RESERVED_INODE_COUNT, inodes.total_count)
     });
-    if lacks_inodes || space.available_bytes < size_bytes + reserve_bytes {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
-    Ok(())
+    !lacks_inodes && space.available_bytes >= size_bytes + reserve_bytes
 }

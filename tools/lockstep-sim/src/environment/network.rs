@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{SeededRandom, SimulatedDisk};
+use crate::engine::PAYLOAD_MARKER;
 
 /// The longest delay of a message, and of the error that reports its loss.
 const MAX_DELAY_MILLIS: u64 = 2500;
@@ -54,7 +55,7 @@ pub struct Router {
     pub link_delays: BTreeMap<(usize, usize), Duration>,
     /// The probability that a link loses a message, in addition to `conditions`.
     pub link_losses: BTreeMap<(usize, usize), f64>,
-    /// A host serves the requests to store a payload one at a time, and takes this long for each.
+    /// A host stores the payloads that it is sent one at a time, and takes this long for each.
     pub store_duration: Duration,
     /// When each host has served those that are in flight.
     stores_end_at: BTreeMap<usize, Duration>,
@@ -141,7 +142,9 @@ impl Router {
             && body.windows(STORE_SERVICE.len()).any(|bytes| bytes == STORE_SERVICE)
         {
             let end_time = self.stores_end_at.entry(link.1).or_default();
-            *end_time = self.now.max(*end_time) + self.store_duration;
+            let marker = PAYLOAD_MARKER.as_bytes();
+            let payload_count = body.windows(marker.len()).filter(|bytes| *bytes == marker).count();
+            *end_time = self.now.max(*end_time) + self.store_duration * payload_count.max(1) as u32;
             arrival_time += *end_time - self.now;
         }
         self.message_count += 1;

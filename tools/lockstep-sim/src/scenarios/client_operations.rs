@@ -44,7 +44,7 @@ pub(super) async fn submit_admitted_write(
     };
     let permit = node.write_admission().admit_write(head).await?;
     let result = node.submit_task(request, body, || None).await;
-    permit.finish_write(result.as_ref().ok().map(|task| task.uid)).await;
+    permit.finish_write(result.is_ok());
     result
 }
 

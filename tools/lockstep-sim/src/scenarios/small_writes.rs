@@ -1,8 +1,11 @@
-//! The round trips and messages of small writes.
+//! The round trips, messages and refusals of small writes.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use lockstep_types::ErrorCode;
+use lockstep_types::{ErrorCode, TaskUid};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::client_operations::{SMALL_BYTES, create_request};
 use super::{HOST_COUNT, create_simulation, list_links, run_scenario};
@@ -11,8 +14,8 @@ use crate::simulation::Simulation;
 /// The simulated latency of six messages, and two rounds of disk jobs.
 const MAX_LOCAL_DELAY: Duration = Duration::from_millis(100);
 
-/// Sends `write_count` writes of different documents to `hosts` in turn, and returns their latencies
-/// in ascending order.
+/// Sends `write_count` writes to `hosts` in turn, and returns their latencies in ascending order. The
+/// model engine has three documents, and each host changes one.
 fn measure_latencies(
     simulation: &mut Simulation,
     hosts: &[usize],
@@ -26,7 +29,7 @@ fn measure_latencies(
             && number < write_count
             && started_at + interval * number as u32 <= simulation.now
         {
-            let (host, id) = (hosts[number % hosts.len()], number as u64);
+            let (host, id) = (hosts[number % hosts.len()], (number % hosts.len()) as u64);
             let response = simulation.send_request(host, create_request(), id, SMALL_BYTES);
             pending.push((simulation.now, response));
         }
@@ -42,21 +45,34 @@ fn measure_latencies(
 #[test]
 fn write_through_a_follower_takes_three_round_trips() {
     run_scenario(|simulation, leader, followers| {
-        for round_trip in [30, 80, 200].map(Duration::from_millis) {
+        // Above half of the leader's lease, that lease expires between heartbeats, and an append waits.
+        for millis in [[30, 0], [80, 0], [200, 100]] {
+            let [round_trip, lease_delay] = millis.map(Duration::from_millis);
             let links = (0..HOST_COUNT).flat_map(list_links);
             simulation.router.lock().link_delays = links.map(|it| (it, round_trip / 2)).collect();
             simulation.run_for_millis(1000);
             for interval in [150, 20].map(Duration::from_millis) {
-                let hosts = [followers, &[leader]].concat();
+                let hosts = [followers[0], followers[1], leader];
                 let latencies = measure_latencies(simulation, &hosts, 40, interval);
                 let [median, high] = [20, 36].map(|index| latencies[index]);
                 tracing::info!(?round_trip, ?interval, ?median, ?high, "acknowledgements");
                 assert!(
-                    median <= 3 * round_trip + MAX_LOCAL_DELAY,
+                    median <= 3 * round_trip + lease_delay + MAX_LOCAL_DELAY,
                     "{round_trip:?}: {latencies:?}"
                 );
             }
         }
+    });
+}
+
+#[test]
+fn simultaneous_writes_share_the_messages_of_their_payloads_and_log_entries() {
+    run_scenario(|simulation, _, followers| {
+        let initial_count = simulation.router.lock().message_count;
+        measure_latencies(simulation, &followers[..3], 400, Duration::from_micros(200));
+        let message_count = simulation.router.lock().message_count - initial_count;
+        // Each write has four messages between its node and the leader. Alone, it has 32 more.
+        assert!(message_count < 400 * 12, "{message_count} messages");
     });
 }
 
@@ -79,4 +95,43 @@ fn write_below_the_minimum_cluster_version_names_that_version_and_the_leader() {
         assert!(error.message.contains(&expected), "{error}");
     });
     result.unwrap();
+}
+
+/// Sends a write that arrived in `later_millis`, and after its answer a conflicting one that arrived in
+/// `earlier_millis`. Returns the result of the second.
+fn run_overtaken_write(
+    simulation: &mut Simulation,
+    index: usize,
+    earlier_millis: Range<u64>,
+    later_millis: Range<u64>,
+) -> Result<TaskUid, ErrorCode> {
+    let origin = simulation.call_node(index, |_| async { Instant::now() });
+    simulation.run_for_millis(50);
+    let mut run_write = |Range { start, end }: Range<u64>| {
+        let [start, end] = [start, end].map(|millis| origin + Duration::from_millis(millis));
+        let mut request = create_request();
+        request.client.last_byte_time = Some(watch::channel(Some(start..end)).1);
+        simulation.run_request(index, request, SMALL_BYTES)
+    };
+    run_write(later_millis).unwrap();
+    run_write(earlier_millis)
+}
+
+#[test]
+fn overtaken_write_is_refused_only_if_the_kernel_bounds_allow_an_inversion() {
+    run_scenario(|simulation, _, followers| {
+        assert!(run_overtaken_write(simulation, followers[0], 0..8, 14..22).is_ok());
+        let result = run_overtaken_write(simulation, followers[0], 0..8, 18..26);
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
+    });
+}
+
+/// The writes are at most 24 ms apart, and the bounds are those of a kernel with ticks of 4 ms.
+#[test]
+#[should_panic(expected = "a simultaneous write is refused")]
+fn write_that_is_overtaken_by_less_than_25_ms_is_registered() {
+    run_scenario(|simulation, _, followers| {
+        let result = run_overtaken_write(simulation, followers[0], 0..8, 16..24);
+        assert!(result.is_ok(), "a simultaneous write is refused");
+    });
 }

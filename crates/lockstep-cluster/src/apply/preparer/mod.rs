@@ -21,9 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::lease::LeaseHolder;
-use crate::replica::{
-    ApplierPhase, ReplicaContext, ReplicaState, count_registered_tasks, count_tasks,
-};
+use crate::replica::{ApplierPhase, ReplicaContext, ReplicaState, count_tasks};
 
 const MIN_LARGE_TASK_BYTES: u64 = 8 << 20;
 
@@ -106,14 +104,6 @@ impl Preparer {
             self.discard_obsolete_preparations().await;
             tokio::time::sleep(self.context.config.retention_interval).await;
         }
-    }
-
-    /// The registered tasks that this replica has yet to apply, or 0 while it is restoring.
-    pub fn count_unapplied_tasks(&self) -> u64 {
-        let registered_count = self.context.consensus.read_state(count_registered_tasks);
-        let is_applying = self.state.get_phase() == ApplierPhase::Applying;
-        registered_count.saturating_sub(count_tasks(self.state.get_position()))
-            * u64::from(is_applying)
     }
 
     /// Whether this replica has yet to publish the task `uid`.

@@ -19,6 +19,7 @@ use crate::consensus::types::{Entry, LogId, Vote, build_log_id};
 const HEADER_KEY: &[u8] = &[0xfe];
 /// Bounds the delay that a large purge adds to the appends in the same commit.
 const MAX_DELETIONS_PER_COMMIT: u64 = 1024;
+const MAX_RECENT_ENTRY_COUNT: usize = 1024;
 /// The number of terms for which a leader can tell whether a purged entry is in its history.
 const MAX_PURGED_TERM_COUNT: usize = 32;
 /// The number of restarts at an unrecorded address through which a lagging node keeps its id.
@@ -71,6 +72,8 @@ pub struct Log {
     pub membership_revision: u64,
     /// Encoded entries with consecutive indexes.
     entries: VecDeque<(LogId, Box<[u8]>)>,
+    /// The last of `entries`, decoded. The stream of each follower and the state machine read them.
+    recent_entries: VecDeque<Entry>,
     /// The indexes that the file holds once every change taken so far is committed.
     stored_indexes: Range<u64>,
     /// The lowest index that was appended or truncated since the last `take_changes`.
@@ -134,8 +137,13 @@ impl Log {
 
     /// Returns the entries of `indexes` that the log holds.
     pub fn read_entries(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = Entry> {
-        self.select_entries(indexes)
-            .map(|(_, bytes)| decode_tagged(bytes).expect("this process encoded the entry"))
+        let first_recent_index = self.get_indexes().end - self.recent_entries.len() as u64;
+        self.select_entries(indexes).map(move |(log_id, bytes)| {
+            match log_id.index.checked_sub(first_recent_index) {
+                Some(offset) => self.recent_entries[offset as usize].clone(),
+                None => decode_tagged(bytes).expect("this process encoded the entry"),
+            }
+        })
     }
 
     /// Refuses a gap, which openraft 0.10.2 does not check for.
@@ -148,12 +156,17 @@ impl Log {
         }
         self.entries.push_back((entry.log_id, encode_tagged(entry).into()));
         self.membership_revision += u64::from(matches!(entry.payload, EntryPayload::Membership(_)));
+        if self.recent_entries.len() == MAX_RECENT_ENTRY_COUNT {
+            self.recent_entries.pop_front();
+        }
+        self.recent_entries.push_back(entry.clone());
         self.mark_changed(index);
         Ok(())
     }
 
     pub fn truncate_from(&mut self, index: u64) {
         while self.entries.pop_back_if(|(log_id, _)| log_id.index >= index).is_some() {}
+        while self.recent_entries.pop_back_if(|it| it.log_id.index >= index).is_some() {}
         self.membership_revision += 1;
         self.mark_changed(index);
     }
@@ -223,6 +236,7 @@ impl Log {
     fn drop_purged_entries(&mut self) {
         let first_index = self.header.purged.next_index();
         while self.entries.pop_front_if(|(log_id, _)| log_id.index < first_index).is_some() {}
+        while self.recent_entries.pop_front_if(|it| it.log_id.index < first_index).is_some() {}
     }
 
     fn mark_changed(&mut self, index: u64) {

@@ -1,4 +1,4 @@
-//! Decides when the leader starts a batch, and slows registration to the pace of the applier.
+//! Decides when the leader starts a batch.
 
 use std::time::Duration;
 
@@ -10,32 +10,19 @@ use tokio::time::Instant;
 const INTERVAL_PER_UNFINISHED_BATCH: Duration = Duration::from_millis(1);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 
-/// While the leader has more tasks than this to apply, writes wait before they are acknowledged.
-/// A burst then queues in its clients, and not in the log ahead of other clients' writes.
-const MAX_UNAPPLIED_TASK_COUNT: u64 = 128;
-const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(50);
-
 pub(super) struct BatchPacer {
     /// Tasks in the log that no `StartBatch` follows.
     pub unbatched_task_count: u64,
     last_batch_at: Instant,
-    last_registration_at: Instant,
 }
 
 impl BatchPacer {
     pub fn new() -> Self {
-        let now = Instant::now();
-        Self { unbatched_task_count: 0, last_batch_at: now, last_registration_at: now }
-    }
-
-    pub fn is_throttled(&self, unapplied_task_count: u64) -> bool {
-        unapplied_task_count > MAX_UNAPPLIED_TASK_COUNT
-            && self.last_registration_at.elapsed() < MAX_THROTTLE_DELAY
+        Self { unbatched_task_count: 0, last_batch_at: Instant::now() }
     }
 
     pub fn record_registration(&mut self) {
         self.unbatched_task_count += 1;
-        self.last_registration_at = Instant::now();
     }
 
     /// Returns the number of `StartBatch` entries to append now.
@@ -65,9 +52,7 @@ mod tests {
             pacer.record_registration();
             assert_eq!(pacer.take_due_batches(11), 0);
         }
-        assert!(pacer.is_throttled(129) && !pacer.is_throttled(128));
-        tokio::time::advance(MAX_THROTTLE_DELAY).await;
-        assert!(!pacer.is_throttled(129));
+        tokio::time::advance(MAX_BATCH_INTERVAL).await;
         assert_eq!((pacer.take_due_batches(11), pacer.take_due_batches(0)), (1, 0));
     }
 }

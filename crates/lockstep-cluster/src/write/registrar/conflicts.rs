@@ -75,7 +75,8 @@ enum Key {
     Scope(Scope),
     /// A member of `ListedDocuments` that has none of the keys below.
     Unindexed,
-    Id(u64),
+    /// A member that gives this id any version.
+    VersionedId(u64),
     Version(u64, Option<NonZeroU64>),
 }
 
@@ -85,6 +86,8 @@ pub(super) struct ConflictIndex<M> {
     /// That of the first write set. Only write sets with this primary key are indexed.
     primary_key: Option<String>,
     members: BTreeSet<(Key, M)>,
+    /// Whether a member has had a `Key::VersionedId`.
+    has_versions: bool,
 }
 
 impl<M: Copy + Ord> ConflictIndex<M> {
@@ -100,13 +103,17 @@ impl<M: Copy + Ord> ConflictIndex<M> {
             self.primary_key = Some(set.primary_key().into());
         }
         let entries = self.get_indexed_entries(footprint);
+        self.has_versions |= entries.into_iter().flatten().any(|(_, version)| version.is_some());
         let mut set_key = |key| set_element(&mut self.members, (key, member), is_present);
         set_key(Key::Scope(footprint.scope));
         match entries {
             _ if footprint.scope != Scope::ListedDocuments => {}
             None => set_key(Key::Unindexed),
             Some(entries) => (entries.iter())
-                .flat_map(|&(id, version)| [Key::Id(id), Key::Version(id, version)])
+                .flat_map(|&(id, version)| {
+                    [version.map(|_| Key::VersionedId(id)), Some(Key::Version(id, version))]
+                })
+                .flatten()
                 .for_each(set_key),
         }
     }
@@ -127,12 +134,12 @@ impl<M: Copy + Ord> ConflictIndex<M> {
         };
         let has_ids = footprint.scope == Scope::ListedDocuments;
         let entries = self.get_indexed_entries(footprint).filter(|_| has_ids);
-        let id_keys = entries.into_iter().flatten().flat_map(|&(id, version)| match version {
-            None => [Some(Key::Id(id)), None],
-            Some(_) => [Some(Key::Version(id, None)), Some(Key::Version(id, version))],
+        let id_keys = entries.into_iter().flatten().flat_map(|&(id, version)| {
+            let key = version.map_or(Key::VersionedId(id), |_| Key::Version(id, version));
+            [Key::Version(id, None)].into_iter().chain(self.has_versions.then_some(key))
         });
         let scopes = Scope::ALL.into_iter().filter(|scope| compare_scope(*scope) == Some(true));
-        let keys = scopes.map(Key::Scope).chain(id_keys.flatten());
+        let keys = scopes.map(Key::Scope).chain(id_keys);
         if let Some(member) = keys.filter_map(|key| list_members(key).next()).max() {
             return Some(Conflict { member, is_certain: true });
         }

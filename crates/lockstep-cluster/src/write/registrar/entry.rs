@@ -35,7 +35,8 @@ pub(super) enum WriteState {
     Held,
     /// The payload has no id. Holds the time at which storing it may begin.
     Unstored(Instant),
-    Storing(PayloadId, #[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
+    /// A payload that is stored in a group has no job of its own.
+    Storing(PayloadId, #[expect(dead_code, reason = "held for its `Drop`")] Option<JobHandle>),
     Unprepared,
     Preparing(#[expect(dead_code, reason = "held for its `Drop`")] JobHandle),
     Ready,
@@ -87,6 +88,8 @@ pub(super) struct Entry {
     pub payload: Option<(PayloadRef, u64)>,
     /// How often a settings change has invalidated the preparation, or this one has yielded.
     pub restart_count: u32,
+    /// Whether it is in `Session::throttled`.
+    pub is_throttled: bool,
     pub times: EntryTimes,
     pub responders: Vec<oneshot::Sender<Outcome>>,
 }
@@ -133,6 +136,7 @@ impl Entry {
             estimate: Estimate { cost: TaskCost::Small, revision: 0, has_waited: false },
             payload: None,
             restart_count: 0,
+            is_throttled: false,
             times,
             responders: Vec::new(),
         }

@@ -1,6 +1,7 @@
 //! The leader's side of writes: one task that receives them, and runs a [`Session`] while this node
 //! leads.
 
+mod apply_window;
 mod batching;
 mod conflicts;
 mod entry;
@@ -26,7 +27,7 @@ use crate::apply::Preparer;
 use crate::consensus::ConsensusError;
 use crate::leader_call::AttemptError;
 use crate::membership::raise_initial_version;
-use crate::replica::ReplicaContext;
+use crate::replica::{ReplicaContext, ReplicaState, count_tasks};
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
 
@@ -60,6 +61,7 @@ impl PayloadIds {
 pub(crate) struct Registrar {
     pub(super) config: Arc<ClusterConfig>,
     pub(super) context: Arc<ReplicaContext>,
+    state: Arc<ReplicaState>,
     pub(super) preparer: Arc<Preparer>,
     pub(super) retention: Arc<RetentionPlanner>,
     pub(super) pauses: PauseDetector,
@@ -74,6 +76,7 @@ impl Registrar {
         Self {
             config,
             context: replica.context.clone(),
+            state: replica.state.clone(),
             preparer: replica.preparer.clone(),
             retention: replica.retention.clone(),
             pauses: PauseDetector::new(replica.context.runtime.clock.clone()),
@@ -198,6 +201,12 @@ impl Registrar {
             self.context.consensus.confirm_leadership(term).await?;
         }
         Ok(are_known)
+    }
+
+    /// A task is finished without this replica if that is slow.
+    fn count_applied_tasks(&self) -> u64 {
+        let finished_position = self.context.consensus.read_state(|it| it.last_finished_position());
+        count_tasks(finished_position).max(count_tasks(self.state.get_progress().staged_position))
     }
 
     pub(super) fn build_start_batch(&self, timestamp: TimestampMicros) -> Command {

@@ -107,6 +107,11 @@ struct IndexOrder {
 }
 
 impl IndexOrder {
+    fn set_proposal(&mut self, position: Position, epoch: Option<u64>, is_present: bool) {
+        set_element(self.proposed.entry(epoch).or_default(), position, is_present);
+        self.proposed.retain(|_, positions| !positions.is_empty());
+    }
+
     fn set_member(&mut self, position: Position, write: &OrderedWrite, is_present: bool) {
         let (footprint, arrival) = (&write.footprint, (write.latest.leader_time, position));
         set_element(&mut self.arrivals, arrival, is_present);
@@ -119,10 +124,7 @@ impl IndexOrder {
         match write.phase {
             Phase::Unlisted => set_element(&mut self.unlisted, position, is_present),
             Phase::Listed => self.listed.set_member(position, footprint, is_present),
-            Phase::Proposed(epoch) => {
-                set_element(self.proposed.entry(epoch).or_default(), position, is_present);
-                self.proposed.retain(|_, positions| !positions.is_empty());
-            }
+            Phase::Proposed(epoch) => self.set_proposal(position, epoch, is_present),
             Phase::Registered(_) => {}
         }
         match write.phase {
@@ -136,7 +138,7 @@ impl IndexOrder {
 
 #[derive(Default)]
 pub(super) struct Order {
-    writes: BTreeMap<Position, OrderedWrite>,
+    writes: BTreeMap<Position, Box<OrderedWrite>>,
     indexes: BTreeMap<String, IndexOrder>,
     /// The two fields of each `Wait`, and the waiting write.
     waits: BTreeSet<(Position, bool, Position)>,
@@ -145,14 +147,14 @@ pub(super) struct Order {
 
 impl Order {
     pub fn get_write(&self, position: Position) -> Option<&OrderedWrite> {
-        self.writes.get(&position)
+        self.writes.get(&position).map(|write| &**write)
     }
 
     pub fn insert_write(&mut self, position: Position, write: OrderedWrite) {
         for index_uid in &write.index_uids {
             self.indexes.entry(index_uid.clone()).or_default();
         }
-        self.writes.insert(position, write);
+        self.writes.insert(position, write.into());
         self.set_member(position, true);
     }
 
@@ -161,6 +163,22 @@ impl Order {
         self.set_member(position, false);
         update(self.writes.get_mut(&position).expect("the write is in the order"));
         self.set_member(position, true);
+        self.wake_write(position);
+        self.wake_waiters(position);
+    }
+
+    /// Like [`Self::update_write`], without indexing the ids of a proposed write again.
+    pub fn record_registration(&mut self, position: Position, uid: TaskUid) {
+        let write = self.writes.get_mut(&position).expect("the write is in the order");
+        let Phase::Proposed(epoch) = write.phase else {
+            return self.update_write(position, |write| write.phase = Phase::Registered(uid));
+        };
+        write.phase = Phase::Registered(uid);
+        for index_uid in &write.index_uids {
+            let index = self.indexes.get_mut(index_uid).expect("the insertion has created it");
+            index.set_proposal(position, epoch, false);
+            index.index_changes.remove(&position);
+        }
         self.wake_write(position);
         self.wake_waiters(position);
     }
@@ -176,7 +194,7 @@ impl Order {
                 self.indexes.remove(index_uid);
             }
         }
-        Some(write)
+        Some(*write)
     }
 
     fn set_member(&mut self, position: Position, is_present: bool) {

@@ -108,7 +108,7 @@ fn list_predecessors(
     position: Position,
 ) -> impl Iterator<Item = (Position, &OrderedWrite)> {
     let index_uids = &order.writes[&position].index_uids;
-    let writes = order.writes.range(..position).map(|(position, write)| (*position, write));
+    let writes = order.writes.range(..position).map(|(position, write)| (*position, &**write));
     writes.filter(|(_, other)| other.index_uids.iter().any(|uid| index_uids.contains(uid)))
 }
 

@@ -66,7 +66,7 @@ impl Session<'_> {
         self.next_position += 1;
         self.listed_count += usize::from(entry.listing != Listing::Unlisted);
         self.positions.insert(entry.id, position);
-        self.entries.insert(position, entry);
+        self.entries.insert(position, entry.into());
         self.order.insert_write(position, write);
         self.order.wake_write(position);
         self.set_keys(position, true);

@@ -197,7 +197,10 @@ impl Session<'_> {
         if uid < self.recent_tasks.next_uid {
             return drop(self.order.remove_write(position));
         }
-        self.order.update_write(position, |write| write.phase = Phase::Registered(uid));
+        if self.order.get_write(position).is_some_and(|it| it.footprint.scope == Scope::Index) {
+            self.last_index_change_uid = Some(uid);
+        }
+        self.order.record_registration(position, uid);
         self.recent_tasks.tasks.push_back((uid, position, Instant::now() + RECENT_TASK_DURATION));
         self.recent_tasks.next_uid = uid + 1;
     }

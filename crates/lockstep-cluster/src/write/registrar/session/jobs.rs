@@ -1,43 +1,37 @@
-//! The work that the leader does for a write: it stores the payload, has it prepared, and reads its ids.
+//! The work that the leader does for a write: it has the payload prepared, and reads its ids.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{AbortHandle, Aborted, BoxFuture, FutureExt, abortable};
 use futures::stream::FuturesUnordered;
-use lockstep_payload::PayloadError;
-use lockstep_tasks::TaskType;
-use lockstep_types::{ApiError, PayloadRef};
+use lockstep_types::ApiError;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
 
 use super::Session;
 use super::inversions::find_task;
 use super::schedule::Wakeup;
+use super::stores::StoreResult;
 use crate::apply::TaskCost;
-use crate::write::messages::compute_max_store_duration;
 use crate::write::registrar::conflicts::{Scope, WriteSetState};
-use crate::write::registrar::entry::{JobHandle, Listing, WriteState};
+use crate::write::registrar::entry::{JobHandle, WriteState};
 use crate::write::registrar::order::{Phase, Position};
 
 /// After this many repeated preparations a write keeps its stale one, so that it cannot starve.
 const MAX_RESTART_COUNT: u32 = 3;
 
-/// The payloads of listed writes that are stored at once. A new leader would otherwise store a
-/// thousand together, all of which would time out.
-const MAX_LISTED_STORE_COUNT: usize = 32;
 const MAX_WRITE_SET_READ_COUNT: usize = 16;
+/// Reading the ids of a payload up to this size costs less than passing it to another thread.
+const MAX_DIRECT_READ_BYTES: usize = 4 << 10;
 
 pub(super) enum JobResult {
-    /// The payload with the membership epoch in which its majority was counted, and the deadline.
-    Stored(Result<(PayloadRef, u64), PayloadError>, Instant),
-    Prepared(Result<(), ApiError>),
-    WriteSetRead(WriteSetState),
+    Stored(StoreResult),
+    Prepared(Position, Result<(), ApiError>),
+    WriteSetRead(Position, WriteSetState),
 }
 
 pub(super) struct Jobs<'a> {
-    pub running: FuturesUnordered<BoxFuture<'a, Result<(Position, JobResult), Aborted>>>,
-    listed_stores: Arc<Semaphore>,
+    pub running: FuturesUnordered<BoxFuture<'a, Result<JobResult, Aborted>>>,
     write_set_reads: Arc<Semaphore>,
     /// The large write that has last begun its preparation on these indexes.
     index_owners: BTreeMap<Vec<String>, Position>,
@@ -47,90 +41,37 @@ impl<'a> Jobs<'a> {
     pub fn new() -> Self {
         Self {
             running: FuturesUnordered::new(),
-            listed_stores: Arc::new(Semaphore::new(MAX_LISTED_STORE_COUNT)),
             write_set_reads: Arc::new(Semaphore::new(MAX_WRITE_SET_READ_COUNT)),
             index_owners: BTreeMap::new(),
         }
     }
 
-    fn start_job(
-        &mut self,
-        position: Position,
-        job: impl Future<Output = JobResult> + Send + 'a,
-    ) -> AbortHandle {
-        let (job, handle) = abortable(job.map(move |result| (position, result)));
+    pub fn start_job(&mut self, job: impl Future<Output = JobResult> + Send + 'a) -> AbortHandle {
+        let (job, handle) = abortable(job);
         self.running.push(job.boxed());
         handle
     }
 }
 
 impl Session<'_> {
-    pub(super) fn handle_job_result(&mut self, result: Result<(Position, JobResult), Aborted>) {
-        let Ok((position, result)) = result else { return };
-        if self.order.get_write(position).is_none() {
-            return;
-        }
-        self.order.wake_write(position);
-        let retry_at = Instant::now() + self.registrar.config.raft.heartbeat_interval;
+    pub(super) fn handle_job_result(&mut self, result: Result<JobResult, Aborted>) {
         match result {
-            JobResult::WriteSetRead(state) => {
-                self.order.update_write(position, |write| write.footprint.write_set = state);
-                self.entries.entry(position).and_modify(|it| it.times.delayed_since = None);
+            Ok(JobResult::Stored(result)) => self.handle_store_result(result),
+            Ok(JobResult::WriteSetRead(position, state)) => self.set_write_set(position, state),
+            Ok(JobResult::Prepared(position, Ok(()))) => {
+                self.get_entry(position).state = WriteState::Ready;
+                self.order.wake_write(position);
             }
-            JobResult::Stored(Ok(payload), _) => {
-                let entry = self.get_entry(position);
-                let is_small = entry.estimate.cost == TaskCost::Small;
-                entry.state = if is_small { WriteState::Ready } else { WriteState::Unprepared };
-                entry.payload = Some(payload);
-            }
-            JobResult::Stored(Err(error), deadline)
-                if error == PayloadError::NoSpace || retry_at >= deadline =>
-            {
-                self.refuse_write(position, error.into());
-            }
-            JobResult::Stored(Err(_), deadline) => {
-                let entry = self.get_entry(position);
-                (entry.state, entry.times.store_deadline) =
-                    (WriteState::Unstored(retry_at), Some(deadline));
-            }
-            JobResult::Prepared(Ok(())) => self.get_entry(position).state = WriteState::Ready,
-            JobResult::Prepared(Err(error)) => self.refuse_write(position, error),
+            Ok(JobResult::Prepared(position, Err(error))) => self.refuse_write(position, error),
+            Err(Aborted) => {}
         }
     }
 
-    pub(super) fn start_storing(&mut self, position: Position) {
-        let (registrar, entry) = (self.registrar, &self.entries[&position]);
-        let (submission, deadline) = (entry.get_submission().clone(), entry.times.store_deadline);
-        let semaphore =
-            (entry.listing != Listing::Unlisted).then(|| self.jobs.listed_stores.clone());
-        let id = self.payload_ids.issue_id(self.term);
-        let store = async move {
-            let _permit = match semaphore {
-                Some(semaphore) => semaphore.acquire_owned().await.ok(),
-                None => None,
-            };
-            let upload = submission.upload.as_ref().expect("the write has a payload");
-            let max_duration =
-                registrar.config.write_timeout + compute_max_store_duration(upload.size_bytes);
-            let deadline = deadline.unwrap_or(Instant::now() + max_duration);
-            let (epoch, voter_sets) = registrar.context.consensus.read_state(|state| {
-                (state.membership_epoch(), Vec::from_iter(state.get_required_voter_sets()))
-            });
-            let may_use_reserve =
-                submission.record.operation.task_type() == TaskType::DocumentDeletion;
-            let store = registrar.context.payloads.store_on_majority(
-                id,
-                upload,
-                &voter_sets,
-                may_use_reserve,
-            );
-            let result = timeout_at(deadline, store).await;
-            let result = result
-                .unwrap_or_else(|_| Err(PayloadError::NoMajority("storing it timed out".into())));
-            JobResult::Stored(result.map(|payload| (payload, epoch)), deadline)
-        };
-        let handle = JobHandle(self.jobs.start_job(position, store));
-        self.get_entry(position).state = WriteState::Storing(id, handle);
+    fn set_write_set(&mut self, position: Position, state: WriteSetState) {
+        if self.order.get_write(position).is_some() {
+            self.order.update_write(position, |write| write.footprint.write_set = state);
+            self.entries.entry(position).and_modify(|it| it.times.delayed_since = None);
+        }
     }
 
     /// Returns the write that must finish before this one is prepared. Large writes and settings
@@ -177,9 +118,10 @@ impl Session<'_> {
         let (payload, _) = entry.payload.expect("the payload is stored");
         let prepare = async move {
             let operation = submission.get_index_operation().expect("it has a payload");
-            JobResult::Prepared(preparer.prepare_on_replicas(operation, payload, cost).await)
+            let result = preparer.prepare_on_replicas(operation, payload, cost).await;
+            JobResult::Prepared(position, result)
         };
-        let handle = JobHandle(self.jobs.start_job(position, prepare));
+        let handle = JobHandle(self.jobs.start_job(prepare));
         self.get_entry(position).state = WriteState::Preparing(handle);
     }
 
@@ -224,6 +166,9 @@ impl Session<'_> {
             }
             (submission.get_index_operation().cloned(), content, payload)
         };
+        // A registered task may set the primary key, and only an index change replaces it.
+        let is_current = write.index_uids.iter().all(|uid| context.engine.has_primary_key(uid))
+            && self.last_index_change_uid.is_none_or(|uid| !preparer.is_task_pending(uid));
         let semaphore = self.jobs.write_set_reads.clone();
         let read = async move {
             let _permit = semaphore.acquire().await;
@@ -231,16 +176,19 @@ impl Session<'_> {
                 Some(content) => content,
                 None => preparer.read_payload(payload?).await.ok()?,
             };
-            preparer.read_write_set(&operation?, content).await
+            match (*content.bytes).as_ref().len() <= MAX_DIRECT_READ_BYTES {
+                true => context.engine.read_write_set(&operation?, &content).ok()?,
+                false => preparer.read_write_set(&operation?, content).await,
+            }
         };
         let read_when_current = async move {
-            // A registered task may set the primary key.
-            JobResult::WriteSetRead(match preparer.wait_for_registered_tasks().await {
+            let state = match is_current || preparer.wait_for_registered_tasks().await {
                 true => WriteSetState::Read(read.await),
                 false => WriteSetState::Requested,
-            })
+            };
+            JobResult::WriteSetRead(position, state)
         };
-        self.jobs.start_job(position, read_when_current);
+        self.jobs.start_job(read_when_current);
         self.order
             .update_write(position, |write| write.footprint.write_set = WriteSetState::Reading);
     }

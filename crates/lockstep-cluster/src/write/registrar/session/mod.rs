@@ -11,18 +11,19 @@ mod jobs;
 mod queries;
 mod schedule;
 mod slow_submitters;
+mod stores;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesOrdered;
 use lockstep_tasks::{Command, Reply, RequestId};
-use lockstep_types::ApiError;
+use lockstep_types::{ApiError, TaskUid};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) use self::admission::Attempt;
 pub use self::admission::MAX_UNLISTED_WRITE_COUNT;
@@ -33,6 +34,8 @@ use self::jobs::Jobs;
 use self::queries::KeyIndex;
 pub(super) use self::queries::Poll;
 use self::slow_submitters::SubmitterDelays;
+use self::stores::Stores;
+use super::apply_window::ApplyWindow;
 use super::batching::BatchPacer;
 use super::entry::{Entry, Listing, Outcome, WriteState};
 use super::order::{Order, Phase, Position};
@@ -47,6 +50,10 @@ const APPEND_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Under a burst, this many events are handled before the decided writes are appended.
 const MAX_EVENTS_PER_PASS: usize = 256;
+
+/// With this many unlisted writes, passes are spaced, so that their writes share messages and fsyncs.
+const MIN_GROUPED_WRITE_COUNT: usize = 12;
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A task that is loaded from the task state has its uid as its position.
 const FIRST_POSITION: Position = 1 << 62;
@@ -71,7 +78,7 @@ pub(super) struct Session<'a> {
     term: u64,
     payload_ids: &'a mut PayloadIds,
     order: Order,
-    entries: BTreeMap<Position, Entry>,
+    entries: BTreeMap<Position, Box<Entry>>,
     positions: BTreeMap<RequestId, Position>,
     next_position: Position,
     /// The entries that are not `Listing::Unlisted`.
@@ -83,11 +90,15 @@ pub(super) struct Session<'a> {
     submitter_delays: SubmitterDelays,
     timers: BTreeSet<(Instant, Position)>,
     jobs: Jobs<'a>,
+    stores: Stores,
     /// The unanswered polls.
     polls: Vec<Poll>,
     pacer: BatchPacer,
-    /// The writes that only the pacer holds back.
-    throttled: BTreeSet<Position>,
+    window: ApplyWindow,
+    /// The writes that wait only for room in `window`, in turn. Later writes to their indexes wait for them.
+    throttled: VecDeque<Position>,
+    /// The last task that may change a primary key or `versionAttribute`.
+    last_index_change_uid: Option<TaskUid>,
     next_maintenance_at: Instant,
     /// To be appended next.
     commands: Vec<(Command, Proposal)>,
@@ -115,9 +126,12 @@ impl<'a> Session<'a> {
             submitter_delays: SubmitterDelays::new(),
             timers: BTreeSet::new(),
             jobs: Jobs::new(),
+            stores: Stores::new(),
             polls: Vec::new(),
             pacer: BatchPacer::new(),
-            throttled: BTreeSet::new(),
+            window: ApplyWindow::new(Instant::now()),
+            throttled: VecDeque::new(),
+            last_index_change_uid: consensus.read_state(|state| state.last_task_uid()),
             next_maintenance_at: Instant::now(),
             commands: Vec::new(),
             proposals: FuturesOrdered::new(),
@@ -140,7 +154,8 @@ impl<'a> Session<'a> {
         });
         first_events.into_iter().for_each(|event| self.handle_event(event));
         loop {
-            let delay = self.schedule_writes();
+            let (next_pass_at, delay) =
+                (Instant::now() + MIN_PASS_INTERVAL, self.schedule_writes());
             self.append_commands().await?;
             tokio::select! {
                 biased;
@@ -150,6 +165,12 @@ impl<'a> Session<'a> {
                 Some(result) = self.jobs.running.next() => self.handle_job_result(result),
                 Some(event) = events.recv() => self.handle_event(event),
                 () = sleep(delay) => {}
+            }
+            if self.entries.len() - self.listed_count >= MIN_GROUPED_WRITE_COUNT
+                && events.len() < MAX_EVENTS_PER_PASS
+                && Instant::now() < next_pass_at
+            {
+                sleep_until(next_pass_at).await;
             }
             while let Some(Some((proposal, result))) = self.proposals.next().now_or_never() {
                 self.handle_reply(proposal, result?.reply);
@@ -212,6 +233,11 @@ impl<'a> Session<'a> {
         if let Proposal::Register(_) = proposal {
             let deadline = Instant::now() + self.registrar.config.replica.lease_duration;
             self.pending_changes.record_reply(position, &reply, deadline);
+            self.window.record_reply(if let Reply::Task(task) = &reply {
+                Some(task.uid)
+            } else {
+                None
+            });
         }
         let Some(entry) = self.entries.get_mut(&position) else { return };
         let status = match (proposal, reply, &entry.state) {

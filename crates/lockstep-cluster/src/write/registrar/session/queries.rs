@@ -80,7 +80,7 @@ impl Session<'_> {
         authorizing_key_uid: &Option<String>,
     ) -> impl Iterator<Item = &Entry> {
         let positions = self.keys.known.range((key, 0)..(key, Position::MAX));
-        let entries = positions.map(|(_, position)| &self.entries[position]);
+        let entries = positions.map(|(_, position)| &*self.entries[position]);
         entries.filter(move |it| {
             it.get_submission().record.authorizing_key_uid == *authorizing_key_uid
         })

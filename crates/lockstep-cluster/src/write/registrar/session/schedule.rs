@@ -12,8 +12,9 @@ use tokio::time::Instant;
 
 use super::{Proposal, Session};
 use crate::write::messages::{WriteStatus, build_abandoned_error};
+use crate::write::registrar::apply_window::MAX_WINDOW_DELAY;
 use crate::write::registrar::conflicts::WriteSetState;
-use crate::write::registrar::entry::{Confirmation, Doubt, Entry, Listing, WriteState};
+use crate::write::registrar::entry::{Confirmation, Doubt, Listing, WriteState};
 use crate::write::registrar::order::{Obstacles, Phase, Position, Wait};
 
 /// The delay of the next pass while a batch or a registration is being held back.
@@ -35,7 +36,8 @@ const MAX_UNLISTED_READ_DELAY: Duration = Duration::from_secs(1);
 struct Pass {
     now: Instant,
     timestamp: TimestampMicros,
-    is_throttled: bool,
+    /// The throttled write whose turn it is.
+    released: Option<Position>,
 }
 
 /// What makes a write runnable again, apart from its attempts, jobs and log entries.
@@ -66,21 +68,41 @@ impl Session<'_> {
     /// Returns the time after which the next pass is due, even if nothing happens.
     pub(super) fn schedule_writes(&mut self) -> Duration {
         let (registrar, now) = (self.registrar, Instant::now());
-        let is_throttled = self.pacer.is_throttled(registrar.preparer.count_unapplied_tasks());
-        let pass = Pass { now, timestamp: registrar.context.clock.get_time_micros(), is_throttled };
+        let mut pass =
+            Pass { now, timestamp: registrar.context.clock.get_time_micros(), released: None };
+        self.window.record_progress(registrar.count_applied_tasks(), now);
         self.expire_tasks(now);
         self.remove_applied_changes();
         while self.timers.first().is_some_and(|(time, _)| *time <= now) {
             self.order.wake_write(self.timers.pop_first().expect("it has a first timer").1);
         }
-        if !is_throttled {
-            std::mem::take(&mut self.throttled)
-                .into_iter()
-                .for_each(|it| self.order.wake_write(it));
+        self.advance_runnable_writes(&pass);
+        while self.window.has_room(now)
+            && let Some(position) = self.throttled.pop_front()
+        {
+            self.entries.entry(position).and_modify(|entry| entry.is_throttled = false);
+            self.order.wake_write(position);
+            pass.released = Some(position);
+            self.advance_runnable_writes(&pass);
         }
+        self.start_storing_group();
+        self.run_maintenance(now);
+        let unfinished_count =
+            registrar.context.consensus.read_state(TaskState::count_unfinished_batches);
+        for _ in 0..self.pacer.take_due_batches(unfinished_count) {
+            self.commands.push((registrar.build_start_batch(pass.timestamp), Proposal::Other));
+        }
+        let is_pacing = !self.throttled.is_empty()
+            || self.pacer.unbatched_task_count > 0
+            || self.pending_changes.has_waiters();
+        let delay = if is_pacing { PACING_INTERVAL } else { registrar.config.maintenance_interval };
+        self.timers.first().map_or(delay, |(time, _)| delay.min(*time - now))
+    }
+
+    fn advance_runnable_writes(&mut self, pass: &Pass) {
         while let Some(position) = self.order.take_runnable_write() {
             let mut wakeup = Wakeup::default();
-            match self.advance_write(position, &pass, &mut wakeup) {
+            match self.advance_write(position, pass, &mut wakeup) {
                 Ok(()) => {
                     self.order.set_wait(position, wakeup.wait);
                     self.set_timer(position, wakeup.time);
@@ -88,17 +110,20 @@ impl Session<'_> {
                 Err(error) => self.refuse_write(position, error),
             }
         }
-        self.run_maintenance(now);
-        let unfinished_count =
-            registrar.context.consensus.read_state(TaskState::count_unfinished_batches);
-        for _ in 0..self.pacer.take_due_batches(unfinished_count) {
-            self.commands.push((registrar.build_start_batch(pass.timestamp), Proposal::Other));
+    }
+
+    /// Returns whether a ready write has to wait for room in the window.
+    fn throttle_write(&mut self, position: Position, pass: &Pass, wakeup: &mut Wakeup) -> bool {
+        let entry = self.entries.get_mut(&position).expect("the write is pending");
+        let has_turn = pass.released == Some(position)
+            || (self.throttled.is_empty() && self.window.has_room(pass.now));
+        let must_wait = !has_turn
+            && !self.window.is_exempt(entry.get_submission().get_first_index_uid())
+            && wakeup.add_time(entry.times.submitted_at + MAX_WINDOW_DELAY);
+        if must_wait && !std::mem::replace(&mut entry.is_throttled, true) {
+            self.throttled.push_back(position);
         }
-        let is_pacing = is_throttled
-            || self.pacer.unbatched_task_count > 0
-            || self.pending_changes.has_waiters();
-        let delay = if is_pacing { PACING_INTERVAL } else { registrar.config.maintenance_interval };
-        self.timers.first().map_or(delay, |(time, _)| delay.min(*time - now))
+        must_wait
     }
 
     pub(super) fn set_timer(&mut self, position: Position, time: Option<Instant>) {
@@ -116,7 +141,7 @@ impl Session<'_> {
         pass: &Pass,
         wakeup: &mut Wakeup,
     ) -> Result<(), ApiError> {
-        if self.entries.get(&position).is_none_or(Entry::is_decided) {
+        if self.entries.get(&position).is_none_or(|entry| entry.is_decided()) {
             self.start_reading_write_set(position, wakeup);
             return Ok(());
         }
@@ -136,9 +161,9 @@ impl Session<'_> {
             matches!(entry.state, WriteState::Ready) && !entry.awaits_submitter() && has_estimate;
         if is_ready && is_checked && is_unobstructed {
             let epoch = entry.payload.map(|(_, epoch)| epoch);
-            if pass.is_throttled {
-                self.throttled.insert(position);
-            } else if !wakeup.add_write(self.order.find_proposal_of_other_epoch(position, epoch)) {
+            if !wakeup.add_write(self.order.find_proposal_of_other_epoch(position, epoch))
+                && !self.throttle_write(position, pass, wakeup)
+            {
                 self.propose_write(position, pass.timestamp);
             }
             return Ok(());
@@ -261,6 +286,8 @@ impl Session<'_> {
             request_id: Some(entry.id),
             ..submission.record.clone()
         };
+        let (index_uid, now) = (submission.get_first_index_uid(), Instant::now());
+        self.window.record_proposal(index_uid, submission.get_payload_bytes(), now);
         entry.state = WriteState::Proposed;
         self.pending_changes.record_proposal(entry, position, self.next_position);
         if record.operation.task_type() == TaskType::SettingsUpdate {
@@ -278,7 +305,8 @@ impl Session<'_> {
             return;
         }
         self.next_maintenance_at = now + self.registrar.config.maintenance_interval;
-        let used_ids = BTreeSet::from_iter(self.entries.values().flat_map(Entry::get_payload_id));
+        let used_ids =
+            BTreeSet::from_iter(self.entries.values().flat_map(|entry| entry.get_payload_id()));
         let closed_payloads = self.registrar.context.consensus.read_state(|state| {
             if self.proposals.is_empty() && self.commands.is_empty() {
                 self.pacer.unbatched_task_count = state.count_unbatched_tasks();
