@@ -77,6 +77,9 @@ impl StatsOptions {
         {
             json["versionAttribute"] = name.as_str().into();
         }
+        if let Some(placement) = index.get_placement() {
+            json["shards"] = json!(BTreeSet::from_iter(placement.list_shards()));
+        }
         if self.shows_configured_attributes {
             let names = index.settings().iterate_configured_attributes();
             let names = names.filter(|name| !name.contains('*') && !excluded.contains(name));

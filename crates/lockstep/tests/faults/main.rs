@@ -30,6 +30,7 @@ mod restore_checks;
 mod retention;
 mod safe_to_stop;
 mod self_repair;
+mod shard_reads;
 mod undo;
 mod undo_failed_tasks;
 mod undo_outcomes;
