@@ -12,7 +12,7 @@ use super::tasks::{TaskRequest, TaskSubmitter};
 use super::{ConnectionOptions, connect_to_node};
 
 /// How long a split is retried, for example while its members copy the shard.
-const SPLIT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const SPLIT_RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -44,7 +44,8 @@ pub enum ClusterCommand {
         /// The indexes that the new shard takes.
         #[arg(long = "move", value_name = "INDEX,...", value_delimiter = ',')]
         moved_indexes: Vec<String>,
-        #[arg(long = "halve", value_name = "INDEX,...", value_delimiter = ',', hide = true)]
+        /// The indexes of which the new shard takes half. They become partitioned.
+        #[arg(long = "halve", value_name = "INDEX,...", value_delimiter = ',')]
         halved_indexes: Vec<String>,
         #[command(flatten)]
         connection: ConnectionOptions,

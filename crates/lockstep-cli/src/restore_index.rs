@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use lockstep_cluster::ClusterStatus;
 use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline, is_task_in_history};
 use lockstep_index::{Engine, EngineOptions, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
@@ -150,7 +151,9 @@ impl IndexRestore<'_> {
             ensure!(!self.has_index(uid).await?, "the index `{uid}` of --as already exists");
         }
         let lock = lock_for_reading(backup_directory)?;
-        let mut timeline = self.open_timeline()?;
+        let (mut timeline, state) = self.open_timeline()?;
+        let checkpoint = timeline.select_index_checkpoint(&state, index_uid)?;
+        drop(state);
         self.exclude_unsuccessful_tasks(&mut timeline).await?;
         let mut checked = timeline.clone();
         checked.replay_index(selection, None, || Ok(()))?;
@@ -160,10 +163,15 @@ impl IndexRestore<'_> {
             tempfile::Builder::new().prefix("lockstep-restore-").tempdir_in(scratch_directory)?;
         let engine = Engine::open(&scratch.path().join("indexes"), EngineOptions::default())?;
         tokio::task::block_in_place(|| {
-            let files = timeline.generation.manifest.checkpoint.iter().flat_map(|c| &c.files);
+            let files = checkpoint.iter().flat_map(|c| &c.files);
             let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
-            timeline.install_checkpoint(&engine, &|bytes| progress.inc(bytes))?;
+            timeline
+                .install_checkpoint(checkpoint.as_deref(), &engine, &|bytes| progress.inc(bytes))?;
             progress.finish_and_clear();
+            ensure!(
+                engine.extract_whole_index(index_uid),
+                "`{index_uid}` was changing shards during the backup; take a new one"
+            );
             let run_merges = || match engine.run_pending_merges(|| ()) {
                 // A merge that lacks disk space or memory only makes the replay slower.
                 Err(EngineError::Io(_)) => Ok(()),
@@ -211,13 +219,15 @@ impl IndexRestore<'_> {
         Ok(())
     }
 
-    fn open_timeline(&self) -> Result<Timeline> {
+    fn open_timeline(&self) -> Result<(Timeline, TaskState)> {
         let IndexSelection { until_task_uid, skipped_task_uids, .. } = &self.options.selection;
         let end_uids = until_task_uid.map(|uid| uid.saturating_add(1)).into_iter();
         let end_uid =
             end_uids.chain(skipped_task_uids.first().copied()).min().unwrap_or(TaskUid::MAX);
         let catalog = open_catalog(&self.options.backup_directory);
-        Ok(Timeline::open(&catalog, |generation| generation.get_replay_start().1 <= end_uid)?.0)
+        Ok(Timeline::open(&catalog, |generation| {
+            generation.manifest.list_checkpoints().get_last_task_uid() < Some(end_uid)
+        })?)
     }
 
     /// Asks the cluster how the tasks ended that were unfinished when the backup was taken. Another
@@ -339,7 +349,13 @@ impl IndexRestore<'_> {
         let index_uid = &self.options.selection.index_uid;
         let index =
             version.get_index(index_uid).context("the backup lacks the index at that task")?;
-        let creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
+        let mut creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        let mut shards = serde_json::from_value::<ClusterStatus>(status)?.node.shards;
+        shards.retain(|shard| shard.index_uids.contains(index_uid));
+        if !shards.is_empty() {
+            creation["shards"] = shards.iter().map(|shard| shard.id).collect();
+        }
         let creation = TaskRequest::from_json(Method::POST, "/indexes".into(), &creation);
         let created_at = run_upload_task(creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.

@@ -19,7 +19,7 @@ use crate::backup::BackupSource;
 use crate::components::ReplicaComponents;
 use crate::consensus::{ClusterView, Consensus, StartError, open_consensus};
 use crate::leader_call::LeaderCalls;
-use crate::membership::{Membership, check_peer_releases, check_split};
+use crate::membership::{Membership, admit_split, check_peer_releases};
 use crate::node_context::NodeContext;
 use crate::offset_clock::OffsetClock;
 use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
@@ -213,12 +213,12 @@ impl Node {
         pass_read_barrier(&self.context).await
     }
 
-    /// Fails unless a split task with `request` could be registered and decided now.
-    pub async fn check_split(&self, request: &SplitRequest) -> Result<(), ApiError> {
+    /// Fails unless a split task with `request` could be registered and decided at once.
+    pub async fn admit_split(&self, request: &SplitRequest) -> Result<(), ApiError> {
         if !pass_read_barrier(&self.context).await {
             return Err(self.context.leader_calls.build_no_leader_error());
         }
-        check_split(&self.context, request).await
+        admit_split(&self.context, request).await
     }
 
     /// Removes the member `name` from the cluster (I9).

@@ -63,6 +63,8 @@ pub(crate) struct Layout {
     pub records: BTreeMap<NodeId, MemberRecord>,
     /// By member name. A member without an entry has no shard.
     pub member_shards: BTreeMap<String, ShardId>,
+    /// The shards that names had before a disaster recovery, until each is admitted again.
+    pub former_shards: BTreeMap<String, ShardId>,
     pub pending_split: Option<PendingSplit>,
     pub default_partition_count: Option<u32>,
 }
@@ -82,7 +84,8 @@ impl Layout {
         }
         let known_names = BTreeSet::from_iter(self.records.values().map(|record| &record.name));
         for record in records.values().filter(|record| !known_names.contains(&record.name)) {
-            let Some(mut shard) = record.requested_shard else { continue };
+            let former_shard = self.former_shards.remove(&record.name);
+            let Some(mut shard) = former_shard.or(record.requested_shard) else { continue };
             if let Some(split) = self.pending_split.as_mut().filter(|split| split.target == shard) {
                 split.members.insert(record.name.clone());
                 shard = split.source;
@@ -92,6 +95,12 @@ impl Layout {
             self.member_shards.insert(record.name.clone(), shard);
         }
         self.records = records;
+    }
+
+    pub fn forget_members(&mut self) {
+        self.records.clear();
+        let member_shards = std::mem::take(&mut self.member_shards);
+        self.former_shards.extend(member_shards.into_iter().filter(|(_, it)| *it != FIRST_SHARD));
     }
 
     /// Follows the origins of `shard` back while their split `is_later`.
@@ -153,6 +162,13 @@ impl TaskState {
     /// Returns `None` for a name that is no member, or has no shard.
     pub fn get_member_shard(&self, member_name: &str) -> Option<ShardId> {
         self.header.layout.member_shards.get(member_name).copied()
+    }
+
+    /// Returns the shard that `member_name` gets in a cluster that is recovered from this state, or
+    /// `None` if its flags decide.
+    pub fn get_recovered_shard(&self, member_name: &str) -> Option<ShardId> {
+        let shard = self.get_member_shard(member_name).filter(|shard| *shard != FIRST_SHARD);
+        shard.or(self.header.layout.former_shards.get(member_name).copied())
     }
 
     /// Returns the shard whose data the node `node_id` holds. A node asks by its id, because its log

@@ -35,6 +35,6 @@ pub use layout::{FIRST_SHARD, MemberRecord, PendingSplit, ShardOrigin, SplitRequ
 pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
 pub use shards::build_shard_unavailable_error;
-pub use state::{SHARDS_VERSION, SplitBlocker, TaskState};
+pub use state::{RecoveredBatch, SHARDS_VERSION, SplitBlocker, TaskState};
 pub use table::{DecodeError, RecordChange};
 pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};

@@ -46,7 +46,7 @@ pub fn lock_data_directory(path: &Path) -> Result<DataDirectoryLock> {
 pub fn begin_restore(path: &Path) -> Result<DataDirectoryLock> {
     lock_and_prepare(path, || {
         if path.join(INCOMPLETE_RESTORE_NAME).try_exists()? {
-            remove_state_files(path)?;
+            remove_state_files(path, &STATE_DIRECTORY_NAMES)?;
         } else if let Some(name) = find_state_directory(path) {
             bail!("it is not empty: it contains {name}/");
         }
@@ -60,18 +60,25 @@ pub fn finish_restore(path: &Path) -> Result<()> {
     Ok(SystemDisk.sync_directory(path)?)
 }
 
-/// Leaves the subdirectories themselves, which may be mount points.
-fn remove_state_files(path: &Path) -> Result<()> {
-    for directory in STATE_DIRECTORY_NAMES.map(|name| path.join(name)).iter().filter(|p| p.exists())
+/// Makes a locked directory that of a node which belongs to no cluster, and has an index.
+pub fn remove_all_but_indexes(path: &Path) -> Result<()> {
+    let mut names = STATE_DIRECTORY_NAMES.to_vec();
+    names.retain(|name| *name != INDEX_DIRECTORY_NAME);
+    remove_state_files(path, &names)
+}
+
+/// Leaves the subdirectories `names` themselves, which may be mount points.
+fn remove_state_files(path: &Path, names: &[&str]) -> Result<()> {
+    for directory in names.iter().map(|name| path.join(name)).filter(|directory| directory.exists())
     {
-        for entry in walkdir::WalkDir::new(directory).min_depth(1).contents_first(true) {
+        for entry in walkdir::WalkDir::new(&directory).min_depth(1).contents_first(true) {
             let entry = entry?;
             match entry.file_type().is_dir() {
                 true => fs::remove_dir(entry.path())?,
                 false => fs::remove_file(entry.path())?,
             }
         }
-        SystemDisk.sync_directory(directory)?;
+        SystemDisk.sync_directory(&directory)?;
     }
     Ok(SystemDisk.remove_file_if_present(&path.join(PAYLOAD_JOURNAL_NAME))?)
 }

@@ -40,7 +40,7 @@ enum ClusterCommand {
     #[command(flatten)]
     Remote(cluster::ClusterCommand),
     /// Found a new cluster from a stopped node, after a majority is lost for good.
-    Recover(Box<recovery::RecoveryOptions>),
+    Recover(Box<recovery::RecoverOptions>),
 }
 
 /// Gives every `--some-flag` the environment variable `LOCKSTEP_SOME_FLAG`.

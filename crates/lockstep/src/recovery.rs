@@ -5,23 +5,24 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lockstep_cli::backup::{create_directory_parser, lock_for_reading, open_catalog};
 use lockstep_cli::create_progress_bar;
+use lockstep_cluster::ClusterConfig;
 use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
 use lockstep_index::Engine;
 use lockstep_runtime::system::create_runtime;
-use lockstep_tasks::ApiKey;
-use lockstep_types::TimestampMicros;
+use lockstep_tasks::{ApiKey, FIRST_SHARD};
+use lockstep_types::{ShardId, TimestampMicros};
 
 use crate::data_directory::{
     DataDirectoryLock, INDEX_DIRECTORY_NAME, begin_restore, find_state_directory, finish_restore,
-    inherit_directory_owner, lock_data_directory,
+    inherit_directory_owner, lock_data_directory, remove_all_but_indexes,
 };
 use crate::serve::{NodeConfig, ServeOptions};
 
 #[derive(clap::Args)]
-pub struct RecoveryOptions {
+struct RecoveryOptions {
     /// First task uid of the new cluster [default: skips 1,000,000 uids, plus 100 for each second
     /// since the last recovered task]
     #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u64).range(..1 << 52))]
@@ -35,6 +36,16 @@ pub struct RecoveryOptions {
     excluded_key_uids: Vec<String>,
     #[command(flatten)]
     node: ServeOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RecoverOptions {
+    /// On a member of a shard other than 0: the last task that this command has recovered on a voter.
+    /// The node keeps its index, and joins the new cluster
+    #[arg(long, value_name = "UID")]
+    last_task: Option<u64>,
+    #[command(flatten)]
+    recovery: RecoveryOptions,
 }
 
 #[derive(clap::Args)]
@@ -64,7 +75,6 @@ fn open_stopped_node(
     lock_directory: fn(&Path) -> Result<DataDirectoryLock>,
 ) -> Result<StoppedNode> {
     let NodeConfig { cluster, engine, .. } = config;
-    ensure!(cluster.is_voting, "a node with --non-voting cannot found a cluster");
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_directory(&cluster.data_directory)?);
     let engine = Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?;
@@ -93,6 +103,19 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let _lock = lock_for_reading(&backup_directory)?;
     let plan =
         RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
+    let shard = plan.find_node_shard(&config.cluster)?;
+    let progress = create_progress_bar(plan.count_bytes(shard))?;
+    if shard != FIRST_SHARD {
+        let node = open_stopped_node(config, None, Vec::new(), begin_restore)?;
+        let result = node.restore_shard(&plan, shard, |bytes| progress.inc(bytes));
+        progress.finish_and_clear();
+        result.context("the restore failed")?;
+        inherit_directory_owner(data_directory)?;
+        finish_restore(data_directory)?;
+        print_shard_report(shard);
+        return Ok(());
+    }
+    check_voting(&config.cluster)?;
     // The node may have joined after the backup, which then does not know it.
     let has_new_names = !recovery.others_use_join && plan.check_old_founders(&config.cluster)?;
     ensure!(
@@ -103,7 +126,6 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
          `--separate-cluster`",
         config.cluster.get_own_address()
     );
-    let progress = create_progress_bar(plan.count_bytes())?;
     let node = open_stopped_node(
         config,
         recovery.next_task_uid,
@@ -116,11 +138,14 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     inherit_directory_owner(data_directory)?;
     finish_restore(data_directory)?;
     print_report(&report);
+    let until_flag = until_task.map_or(String::new(), |uid| format!(" --until-task {uid}"));
+    print_next_steps(&report, &format!("`restore DIR{until_flag}`"));
     Ok(())
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
+pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
+    let RecoverOptions { last_task, recovery: options } = options;
     let config = options.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
     ensure!(
@@ -134,8 +159,41 @@ pub async fn recover_cluster(options: RecoveryOptions) -> Result<()> {
         options.excluded_key_uids,
         lock_data_directory,
     )?;
-    print_report(&node.recover_cluster(options.others_use_join).await?);
+    match (node.read_own_shard().await?, last_task) {
+        (FIRST_SHARD, None) => {
+            check_voting(&node.config)?;
+            let report = node.recover_cluster(options.others_use_join).await?;
+            print_report(&report);
+            let uid = report.last_task_uid.unwrap_or_default();
+            print_next_steps(&report, &format!("`cluster recover --last-task {uid}`"));
+        }
+        (FIRST_SHARD, Some(_)) => bail!(
+            "--last-task is for a member of a shard other than {FIRST_SHARD}, and this node's log \
+             shows none; if the command has already succeeded here, start the node"
+        ),
+        (shard, None) => bail!(
+            "this node is in shard {shard}; first run this command on a voter, and then repeat it \
+             here with the --last-task that it prints"
+        ),
+        (shard, Some(last_task_uid)) => {
+            node.check_shard_index(shard, last_task_uid).await?;
+            remove_all_but_indexes(data_directory)?;
+            print_shard_report(shard);
+        }
+    }
     inherit_directory_owner(data_directory)
+}
+
+fn check_voting(config: &ClusterConfig) -> Result<()> {
+    ensure!(config.is_voting, "a node with --non-voting cannot found a cluster");
+    Ok(())
+}
+
+fn print_shard_report(shard: ShardId) {
+    println!(
+        "This node has the index of shard {shard}. Start it with `lockstep serve` once the new \
+         cluster runs."
+    );
 }
 
 /// Joins runs of three or more uids into ranges.
@@ -174,6 +232,7 @@ fn print_report(report: &RecoveryReport) {
         unlisted_task_uids,
         api_keys,
         revocations_known_until,
+        ..
     } = report;
     match last_task_uid {
         Some(uid) => println!("Recovered tasks up to {uid}."),
@@ -193,8 +252,22 @@ fn print_report(report: &RecoveryReport) {
     }
     println!("Tasks from {} on may have been lost. The next task gets uid {}.", gap.start, gap.end);
     print_api_keys(api_keys, *revocations_known_until);
+}
+
+/// `shard_command` gives a member of another shard its index.
+fn print_next_steps(report: &RecoveryReport, shard_command: &str) {
+    let mut other_nodes = "every other node";
+    if !report.other_shards.is_empty() {
+        println!(
+            "On at least one member of each of these shards, run {shard_command} in place of `serve`:"
+        );
+        other_nodes = "every remaining node";
+    }
+    for (shard, names) in &report.other_shards {
+        println!("  shard {shard}: {}", names.join(", "));
+    }
     println!(
-        "Stop every other node and empty its data directory. Then start this node with \
+        "Stop {other_nodes} and empty its data directory. Then start this node with \
          `lockstep serve`, and the others after it. A node with `--join` needs the address of a \
          node that already runs."
     );

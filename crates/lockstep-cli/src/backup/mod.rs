@@ -129,7 +129,7 @@ struct BackupWriter {
 }
 
 impl BackupWriter {
-    /// Fails unless the checkpoint holds the first `min_batch_count` batches.
+    /// Fails unless each checkpoint holds the first `min_batch_count` batches.
     async fn create_generation(
         &self,
         cluster: &RemoteCluster<'_>,
@@ -139,7 +139,8 @@ impl BackupWriter {
         let last_tasks = LastTasks::from_directory(&self.catalog)?;
         let manifest = cluster.open_backup().await?;
         let location = manifest.location.clone();
-        let batch_count = manifest.checkpoint.as_ref().map_or(0, |c| c.position.batch_uid + 1);
+        let position = manifest.list_checkpoints().get_lowest_position();
+        let batch_count = position.map_or(0, |position| position.batch_uid + 1);
         let result = match batch_count >= min_batch_count {
             true => self.copy_generation(cluster, manifest, &last_tasks, is_additional).await,
             false => {

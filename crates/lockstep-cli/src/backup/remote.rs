@@ -51,7 +51,8 @@ impl<'a> RemoteCluster<'a> {
     }
 
     pub async fn open_backup(&self) -> Result<BackupManifest> {
-        let bytes = fetch_bytes(self.build_request(Method::POST, "backups")).await?;
+        let request = self.build_request(Method::POST, "backups");
+        let bytes = fetch_bytes(request.header(CLIENT_VERSION_HEADER, ENGINE_VERSION)).await?;
         Ok(decode_record(&bytes, "the node's manifest")?)
     }
 

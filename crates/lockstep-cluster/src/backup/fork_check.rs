@@ -222,7 +222,7 @@ pub(super) struct ArchiveValidator {
 impl ArchiveValidator {
     pub fn new(generation: &Generation, state: &TaskState) -> Self {
         let next_uids = generation.get_replay_start();
-        let base = generation.manifest.checkpoint.iter().map(|checkpoint| checkpoint.position);
+        let base = generation.manifest.list_checkpoints().get_lowest_position().into_iter();
         let later =
             (next_uids.0..).map_while(|uid| Some((uid, state.get_replay_batch(uid)?.digest?)));
         let digests = base.map(|base| (base.batch_uid, base.digest)).chain(later).collect();

@@ -1,20 +1,24 @@
 //! The records that a node sends and a backup directory holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_runtime::ClusterId;
-use lockstep_tasks::{ApiKey, LogPosition, ReplayTask, Task, TaskState, TaskStatus, TaskSummary};
+use lockstep_tasks::{
+    ApiKey, FIRST_SHARD, LogPosition, RecoveredBatch, ReplayTask, ShardedBatch, Task, TaskState,
+    TaskStatus, TaskSummary,
+};
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::versions::BACKUP;
 use lockstep_types::{
-    BatchUid, Checkpoint, Digest, DocumentFormat, IndexFile, IndexOperation, PayloadRef, TaskUid,
-    TimestampMicros, VerifiedPayload,
+    ApiError, AppliedPosition, BatchUid, Checkpoint, Digest, DocumentFormat, ErrorCode, IndexFile,
+    IndexOperation, PayloadRef, ShardId, TaskOutcome, TaskUid, TimestampMicros, VerifiedPayload,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::shard_checkpoints::ShardCheckpoints;
 use super::{BackupDirectory, BackupError};
 use crate::consensus::{Member, decode_task_state};
 
@@ -29,8 +33,10 @@ pub struct BackupLocation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupManifest {
     pub location: BackupLocation,
-    /// `None` if the cluster has taken no checkpoint yet.
+    /// That of the first shard. `None` if it has taken no checkpoint yet.
     pub checkpoint: Option<Arc<Checkpoint>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub other_checkpoints: BTreeMap<ShardId, Option<Arc<Checkpoint>>>,
     pub task_state: IndexFile,
     pub task_store_version: u32,
     pub payloads: Vec<PayloadRef>,
@@ -40,8 +46,14 @@ pub struct BackupManifest {
 }
 
 impl BackupManifest {
+    pub fn list_checkpoints(&self) -> ShardCheckpoints {
+        let first = (FIRST_SHARD, self.checkpoint.clone());
+        ShardCheckpoints(self.other_checkpoints.clone().into_iter().chain([first]).collect())
+    }
+
     pub fn list_files(&self) -> BTreeSet<IndexFile> {
-        let index_files = self.checkpoint.iter().flat_map(|checkpoint| &checkpoint.files).copied();
+        let checkpoints = self.other_checkpoints.values().chain([&self.checkpoint]).flatten();
+        let index_files = checkpoints.flat_map(|checkpoint| &checkpoint.files).copied();
         index_files.chain(self.payloads.iter().map(to_file)).chain([self.task_state]).collect()
     }
 }
@@ -90,9 +102,9 @@ impl Generation {
         ))
     }
 
-    /// The first batch and the first task that the checkpoint lacks.
+    /// The first batch and the first task that a checkpoint lacks.
     pub fn get_replay_start(&self) -> (BatchUid, TaskUid) {
-        let position = self.manifest.checkpoint.as_ref().map(|checkpoint| checkpoint.position);
+        let position = self.manifest.list_checkpoints().get_lowest_position();
         position.map_or((0, 0), |position| (position.batch_uid + 1, position.task_uid + 1))
     }
 }
@@ -165,9 +177,42 @@ pub struct ArchivedBatch {
     pub engine_version: u32,
     pub digest: Digest,
     pub tasks: Vec<ArchivedTask>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sharded: Option<Box<ShardedBatch>>,
 }
 
 impl ArchivedBatch {
+    /// Returns `None` for a batch without a task.
+    pub(super) fn to_recovered_batch(&self) -> Option<RecoveredBatch> {
+        let last = self.tasks.last()?;
+        let outcomes = self.tasks.iter().map(|task| {
+            let record = task.record.as_ref();
+            let error = record.and_then(|record| record.error.as_deref().cloned());
+            let unlisted_error = || ApiError::new(ErrorCode::Internal, "The task has failed.");
+            TaskOutcome {
+                details_json: record.and_then(|it| it.details_json.as_deref()).map(Into::into),
+                error: error.or_else(|| task.has_failed().then(unlisted_error)),
+            }
+        });
+        let split_record = last.record.as_ref().filter(|_| last.replay.split.is_some());
+        let moved_members = split_record.and_then(|record| {
+            let mut details: serde_json::Value =
+                serde_json::from_str(record.details_json.as_ref()?).ok()?;
+            serde_json::from_value(details["members"].take()).ok()
+        });
+        Some(RecoveredBatch {
+            position: AppliedPosition {
+                batch_uid: self.uid,
+                task_uid: last.replay.uid,
+                digest: self.digest,
+            },
+            engine_version: self.engine_version,
+            sharded: self.sharded.clone(),
+            outcomes: outcomes.collect(),
+            moved_members: moved_members.unwrap_or_default(),
+        })
+    }
+
     /// The oldest `ENGINE_VERSION` of a client that keeps all that a restore needs. A client decodes
     /// and encodes each batch, which drops the fields that it does not know.
     pub fn get_min_client_version(&self) -> u32 {
@@ -192,7 +237,10 @@ impl ArchivedBatch {
                 })
             )
         };
-        if self.tasks.iter().any(needs_version_4) {
+        let uses_shards = |task: &ArchivedTask| task.replay.unavailable_shard.is_some();
+        if self.sharded.is_some()
+            || self.tasks.iter().any(|it| needs_version_4(it) || uses_shards(it))
+        {
             return 4;
         }
         if self.engine_version >= 3 && self.tasks.iter().any(needs_version_3) { 3 } else { 2 }

@@ -2,23 +2,23 @@
 //!
 //! Nothing else runs in the process, so these functions call the engine and the disk directly.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_tasks::{ApiKey, ReplayTask, TaskState};
+use lockstep_tasks::{ApiKey, FIRST_SHARD, TaskState};
 use lockstep_types::{
-    AppliedPosition, BatchInput, IndexEngine, TaskInput, TaskUid, TimestampMicros, VerifiedPayload,
+    AppliedPosition, BatchInput, IndexEngine, ShardId, TaskInput, TaskUid, TimestampMicros,
+    VerifiedPayload,
 };
 
 use super::BackupError;
-use super::catalog::BackupCatalog;
-use super::format::{ApiKeys, Generation, to_file};
+use super::format::{Generation, to_file};
 use super::founding_check::check_old_founders;
-use super::timeline::Timeline;
-use crate::consensus::{Member, decode_members, found_cluster, load_task_state};
+use super::restore_plan::{HistoryEnd, RestorePlan};
+use crate::consensus::{found_cluster, load_task_state};
 use crate::replica::{DigestCheck, PeerKeys, verify_position};
 use crate::{ClusterConfig, StartError};
 
@@ -28,7 +28,7 @@ const MIN_SKIPPED_UID_COUNT: u64 = 1_000_000;
 const SKIPPED_UIDS_PER_SECOND: u64 = 100;
 
 /// What a new cluster has, and what it may have lost.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct RecoveryReport {
     pub last_task_uid: Option<TaskUid>,
     /// The old cluster may have acknowledged tasks with these uids.
@@ -42,153 +42,8 @@ pub struct RecoveryReport {
     pub api_keys: Vec<ApiKey>,
     /// A key that was revoked after this time may be among `api_keys`.
     pub revocations_known_until: TimestampMicros,
-}
-
-/// The state that a restore founds a cluster from. Building it changes no file.
-pub struct RestorePlan {
-    catalog: BackupCatalog,
-    /// Not yet read.
-    timeline: Timeline,
-    state: TaskState,
-    history_end: HistoryEnd,
-    /// Whether the backup's tasks after those of `state` are unreadable, so that its end is unknown.
-    has_later_damage: bool,
-    revocations_known_until: TimestampMicros,
-}
-
-/// The end of the old cluster's known tasks, from which the uid gap is counted.
-#[derive(Clone, Copy)]
-struct HistoryEnd {
-    unused_uid: TaskUid,
-    timestamp_micros: u64,
-}
-
-impl HistoryEnd {
-    fn from_state(state: &TaskState) -> Self {
-        Self { unused_uid: state.next_task_uid(), timestamp_micros: state.last_timestamp() }
-    }
-}
-
-impl RestorePlan {
-    /// Selects the tasks through `until_uid`, or through the end of the archive, and the newest keys
-    /// that are not younger. Fails if the backup once had a selected task that it now lacks.
-    /// With `allows_missing_keys`, the newest generation's API keys replace a missing record of them.
-    pub fn new(
-        catalog: BackupCatalog,
-        until_uid: Option<TaskUid>,
-        allows_missing_keys: bool,
-    ) -> Result<Self, BackupError> {
-        // Every `until_uid` counts the uid gap from the same task.
-        let whole_plan = until_uid.map(|_| Self::new(catalog.clone(), None, true));
-        let (backup_end, has_later_damage) = match whole_plan.transpose() {
-            Ok(plan) => (plan.map(|plan| plan.history_end), false),
-            Err(_) => (None, true),
-        };
-        let recorded_uid = catalog.read_recorded_task_uid()?;
-        let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
-            until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
-        })?;
-        let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
-        loop {
-            let (task, engine_version) = match tasks.read_next_task(until_uid) {
-                Ok(Some(task)) => task,
-                Ok(None) if until_uid.is_some() || state.last_task_uid() >= recorded_uid => break,
-                Ok(None) | Err(BackupError::Gap(_)) => {
-                    let cause =
-                        "a file in archive/ or generations/ is missing, or was never written";
-                    return Err(build_gap_error(&state, cause));
-                }
-                Err(error @ (BackupError::Corrupt(_) | BackupError::Unsupported { .. })) => {
-                    return Err(build_gap_error(&state, &error.to_string()));
-                }
-                Err(error) => return Err(error),
-            };
-            let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
-            state.recover_task(replay, task.record, task.summary);
-        }
-        let stored_keys = catalog.read_api_keys()?;
-        // A writer stores the keys before the generation or the batches that it has read with them.
-        let manifest = &timeline.generation.manifest;
-        let mut revocations_known_until = match (&stored_keys, backup_end) {
-            (None, _) => generation_timestamp,
-            (Some(_), end) => end.map_or(state.last_timestamp(), |end| end.timestamp_micros),
-        };
-        if !manifest.is_stale {
-            revocations_known_until = revocations_known_until.max(manifest.started_at);
-        }
-        let newest_keys = match stored_keys {
-            None if allows_missing_keys => {
-                Some(ApiKeys::from_state(&Timeline::open(&catalog, |_| true)?.1))
-            }
-            None if catalog.expects_api_keys()? => {
-                return Err(BackupError::Unusable(
-                    "the backup's file `api-keys` is missing; to restore the keys of the newest \
-                     generation, including any that were revoked after it, add \
-                     `--allow-missing-api-keys`"
-                        .into(),
-                ));
-            }
-            keys => keys,
-        };
-        let key_timestamp = newest_keys.as_ref().and_then(|keys| keys.last_timestamp);
-        revocations_known_until = revocations_known_until.max(key_timestamp.unwrap_or(0));
-        if let Some(ApiKeys { mut keys, .. }) =
-            newest_keys.filter(|keys| keys.revision > state.api_key_revision())
-        {
-            keys.retain(|key| until_uid.is_none() || key.created_at <= state.last_timestamp());
-            state.replace_api_keys(keys);
-        }
-        let history_end = backup_end
-            .filter(|end| end.unused_uid >= state.next_task_uid())
-            .unwrap_or_else(|| HistoryEnd::from_state(&state));
-        Ok(Self {
-            catalog,
-            timeline,
-            state,
-            history_end,
-            has_later_damage,
-            revocations_known_until,
-        })
-    }
-
-    /// Fails if the old founders would not find a cluster that the node of `config` restores.
-    /// Returns `true` instead if its `--peers` names none of the old members.
-    pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<bool, BackupError> {
-        // With `--until-task`, the newest generation is not needed, and may be damaged.
-        let newest = self.catalog.find_newest_generation().ok().flatten();
-        let members = match newest.and_then(|newest| self.read_members(&newest).ok()) {
-            Some(members) => members,
-            None => self.read_members(&self.timeline.generation)?,
-        };
-        check_old_founders(config, &members)
-    }
-
-    /// Returns the members of `generation`, or those that the archive has seen since.
-    fn read_members(&self, generation: &Generation) -> Result<Vec<Member>, BackupError> {
-        let archived = self.catalog.read_membership()?;
-        if let Some(list) = archived.filter(|list| list.log_position >= generation.log_position) {
-            return Ok(list.members);
-        }
-        let bytes = self.catalog.directory.read_file(generation.manifest.task_state)?;
-        decode_members((*bytes).as_ref(), generation.manifest.task_store_version)
-            .map_err(|error| BackupError::Unusable(format!("cannot decode the members: {error}")))
-    }
-
-    /// The size of the generation's files.
-    pub fn count_bytes(&self) -> u64 {
-        self.timeline.generation.manifest.list_files().iter().map(|file| file.size_bytes).sum()
-    }
-}
-
-/// `state` has the tasks before the gap.
-fn build_gap_error(state: &TaskState, cause: &str) -> BackupError {
-    let advice = state.last_task_uid().map_or(String::new(), |uid| {
-        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
-    });
-    BackupError::Unusable(format!(
-        "the backup has a gap at task {}: {cause}{advice}",
-        state.next_task_uid()
-    ))
+    /// The shards but the first, with their former members. Each needs its index from one of them.
+    pub other_shards: BTreeMap<ShardId, Vec<String>>,
 }
 
 /// Makes `state` continue from `checkpoint`. Returns the tasks that the cluster had released and that
@@ -229,6 +84,7 @@ impl StoppedNode {
         plan: RestorePlan,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
+        let checkpoint = plan.find_checkpoint(FIRST_SHARD);
         let RestorePlan {
             catalog,
             mut timeline,
@@ -246,7 +102,7 @@ impl StoppedNode {
                  or an earlier restore may have reached it"
             )));
         }
-        timeline.install_checkpoint(&*self.engine, &report_progress)?;
+        timeline.install_checkpoint(checkpoint.as_deref(), &*self.engine, &report_progress)?;
         let payloads = self.open_payload_store().await?;
         let Generation { manifest, last_task_uid, .. } = timeline.generation.clone();
         for payload in &manifest.payloads {
@@ -266,9 +122,75 @@ impl StoppedNode {
                 payloads.import_payload(payload.id, content).await?;
             }
         }
-        let position = manifest.checkpoint.map(|checkpoint| checkpoint.position);
-        let report = self.found_from_state(state, position, &payloads, next_task_uid).await?;
+        let checkpoints = manifest.list_checkpoints();
+        let report = if state.is_sharded() {
+            let floors = state.list_shards().filter_map(|shard| {
+                Some((shard, checkpoints.find_checkpoint(&state, shard)?.position.batch_uid))
+            });
+            state.reset_shard_floors(floors.collect());
+            self.found_with_shards(state, &payloads, next_task_uid).await?
+        } else {
+            let position = checkpoints.get_lowest_position();
+            self.found_from_state(state, position, &payloads, next_task_uid).await?
+        };
         Ok(RecoveryReport { revocations_known_until, ..report })
+    }
+
+    /// Puts the checkpoint of `shard` into an empty data directory. The node then joins the restored
+    /// cluster, and replays the later batches from its log.
+    pub fn restore_shard(
+        &self,
+        plan: &RestorePlan,
+        shard: ShardId,
+        report_progress: impl Fn(u64),
+    ) -> Result<(), BackupError> {
+        let checkpoint = plan.find_checkpoint(shard);
+        plan.timeline.install_checkpoint(checkpoint.as_deref(), &*self.engine, &report_progress)
+    }
+
+    /// Returns this node's shard in its own log.
+    pub async fn read_own_shard(&self) -> Result<ShardId, BackupError> {
+        let (_, state) = load_task_state(&self.config, &self.runtime).await?;
+        Ok(state.get_recovered_shard(&self.config.name).unwrap_or(FIRST_SHARD))
+    }
+
+    /// Fails unless a cluster that has decided the tasks through `last_task_uid` can continue this
+    /// node's checkpoint of `shard`.
+    pub async fn check_shard_index(
+        &self,
+        shard: ShardId,
+        last_task_uid: TaskUid,
+    ) -> Result<(), BackupError> {
+        let (_, state) = load_task_state(&self.config, &self.runtime).await?;
+        match self.check_replayable_index(&state, shard)? {
+            Some(position) if position.task_uid > last_task_uid => {
+                Err(BackupError::Unusable(format!(
+                    "this node's index holds task {}, and `--last-task` is {last_task_uid}; use another \
+                 member of shard {shard}, recover from a voter with a longer log, or restore a backup",
+                    position.task_uid
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the position of the local checkpoint, if the logged decisions of `shard` continue it.
+    fn check_replayable_index(
+        &self,
+        state: &TaskState,
+        shard: ShardId,
+    ) -> Result<Option<AppliedPosition>, BackupError> {
+        let position = self.engine.load_committed_state()?;
+        let cause = if position.map(|position| position.batch_uid) < state.get_shard_floor(shard) {
+            "is older than the tasks that its shard retains"
+        } else if position.is_some_and(|it| verify_position(state, it) != DigestCheck::Matches) {
+            "differs from its log"
+        } else {
+            return Ok(position);
+        };
+        Err(BackupError::Unusable(format!(
+            "this node's index {cause}; use another node or a backup"
+        )))
     }
 
     /// Founds a cluster from this node's own log, checkpoint and payloads. `others_use_join` means
@@ -293,6 +215,14 @@ impl StoppedNode {
             &mut state,
         )?;
         self.remove_excluded_keys(&mut state)?;
+        if state.is_sharded() {
+            self.check_replayable_index(&state, FIRST_SHARD)?;
+            let next_task_uid =
+                self.select_next_task_uid(&state, HistoryEnd::from_state(&state))?;
+            let payloads = self.open_payload_store().await?;
+            let report = self.found_with_shards(state, &payloads, next_task_uid).await?;
+            return Ok(RecoveryReport { revocations_known_until, ..report });
+        }
         let position = self.engine.load_committed_state()?;
         // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
         let unlisted_task_uids = position
@@ -336,9 +266,6 @@ impl StoppedNode {
         state: &TaskState,
         HistoryEnd { unused_uid, timestamp_micros }: HistoryEnd,
     ) -> Result<TaskUid, BackupError> {
-        if state.is_sharded() || state.get_pending_split().is_some() {
-            return Err(BackupError::Unusable("a cluster with shards cannot be recovered".into()));
-        }
         self.config.validate().map_err(StartError::Config)?;
         self.config.check_cluster_version(state.cluster_version()).map_err(StartError::Config)?;
         let age_micros = self.runtime.clock.get_wall_time_micros().saturating_sub(timestamp_micros);
@@ -351,6 +278,55 @@ impl StoppedNode {
         }
     }
 
+    /// A decided batch cannot change, so this node needs the payload of every retained task.
+    async fn found_with_shards(
+        &self,
+        mut state: TaskState,
+        payloads: &PayloadStore,
+        next_task_uid: TaskUid,
+    ) -> Result<RecoveryReport, BackupError> {
+        let last_decided_task_uid = state.get_last_decided_task_uid();
+        let other_shards =
+            BTreeMap::from_iter(state.list_shards().skip(1).map(|shard| {
+                (shard, state.list_shard_members(shard).map(str::to_owned).collect())
+            }));
+        let first_lost_uid = last_decided_task_uid.map_or(0, |uid| uid + 1);
+        state.abort_undecided_tasks();
+        state.reset_retention(None);
+        let now = self.runtime.clock.get_wall_time_micros();
+        state.skip_task_uids(next_task_uid, now, state.cluster_version());
+        state.release_unused_payloads();
+        for (task, payload) in state.list_retained_payloads(0) {
+            payloads.repair_payload(payload).await.map_err(|error| match error {
+                PayloadError::Unavailable => BackupError::Unusable(format!(
+                    "this node lacks the payload of task {}, which a shard may have to replay; use \
+                     another member of shard {FIRST_SHARD}, or a backup",
+                    task.uid
+                )),
+                error => error.into(),
+            })?;
+        }
+        let report = RecoveryReport {
+            last_task_uid: last_decided_task_uid,
+            skipped_task_uids: first_lost_uid..next_task_uid,
+            other_shards,
+            ..Default::default()
+        };
+        self.write_founding_state(state, report).await
+    }
+
+    async fn write_founding_state(
+        &self,
+        state: TaskState,
+        report: RecoveryReport,
+    ) -> Result<RecoveryReport, BackupError> {
+        let api_keys = state.api_keys().cloned().collect();
+        found_cluster(&self.config, &self.runtime, state).await.map_err(|source| {
+            BackupError::Io { path: self.config.data_directory.clone(), source }
+        })?;
+        Ok(RecoveryReport { api_keys, ..report })
+    }
+
     async fn found_from_state(
         &self,
         mut state: TaskState,
@@ -358,6 +334,7 @@ impl StoppedNode {
         payloads: &PayloadStore,
         next_task_uid: TaskUid,
     ) -> Result<RecoveryReport, BackupError> {
+        state.abort_undecided_tasks();
         let mut failed_task_uids =
             BTreeSet::from_iter(align_with_checkpoint(&mut state, checkpoint)?);
         state.reset_retention(checkpoint.map(|position| position.batch_uid));
@@ -385,14 +362,9 @@ impl StoppedNode {
             skipped_task_uids,
             failed_task_uids,
             dependent_task_uids,
-            unlisted_task_uids: 0..0,
-            api_keys: state.api_keys().cloned().collect(),
-            revocations_known_until: 0,
+            ..Default::default()
         };
-        found_cluster(&self.config, &self.runtime, state).await.map_err(|source| {
-            BackupError::Io { path: self.config.data_directory.clone(), source }
-        })?;
-        Ok(report)
+        self.write_founding_state(state, report).await
     }
 
     /// Applies the batches after the checkpoint, as the new cluster will, and commits nothing.

@@ -62,6 +62,7 @@ pub(super) fn decode_manifest(bytes: &[u8], name: &str) -> Result<BackupManifest
     Ok(BackupManifest {
         location: Default::default(),
         checkpoint,
+        other_checkpoints: Default::default(),
         task_state: convert_file(old.task_state),
         task_store_version: 1,
         payloads: payloads.collect(),

@@ -1,14 +1,14 @@
 //! Backups of a running cluster, and the ways back from them.
 //!
-//! A *generation* is an index checkpoint, a task state that is at least as new, and the payloads of
+//! A *generation* is an index checkpoint of each shard, a task state that is at least as new, and the payloads of
 //! the tasks between the two. The *archive* continues it with every later finished batch. Large parts
 //! are files that are identified by their content, so a backup copies only what the directory lacks.
 //!
 //! | Module | Side |
 //! | --- | --- |
-//! | `format`, `migration`, `repetition` | What nodes send and directories hold |
-//! | `source`, `pins`, `index_replay` | A running node |
-//! | `directory`, `catalog`, `timeline`, `fork_check` | A backup directory |
+//! | `format`, `migration`, `repetition`, `shard_checkpoints` | What nodes send and directories hold |
+//! | `source`, `held_files`, `pins`, `index_replay` | A running node |
+//! | `directory`, `catalog`, `timeline`, `fork_check`, `restore_plan` | A backup directory |
 //! | `founding`, `founding_check` | A stopped node |
 
 mod catalog;
@@ -17,10 +17,13 @@ mod fork_check;
 mod format;
 mod founding;
 mod founding_check;
+mod held_files;
 mod index_replay;
 mod migration;
 mod pins;
 mod repetition;
+mod restore_plan;
+mod shard_checkpoints;
 mod source;
 mod timeline;
 
@@ -34,12 +37,14 @@ pub use format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
     CLIENT_VERSION_HEADER, Generation, MemberList, decode_record, encode_record,
 };
-pub use founding::{RecoveryReport, RestorePlan, StoppedNode};
+pub use founding::{RecoveryReport, StoppedNode};
 pub use index_replay::ReplayProgress;
 use lockstep_payload::PayloadError;
 use lockstep_types::versions::UnsupportedVersion;
 use lockstep_types::{EngineError, TaskUid};
 pub use repetition::{RepeatedTask, ReplayRequest, ReplayStep, redirect_operation};
+pub use restore_plan::RestorePlan;
+pub use shard_checkpoints::ShardCheckpoints;
 pub use source::BackupSource;
 pub use timeline::{IndexSelection, Timeline};
 

@@ -1,53 +1,37 @@
-//! Serves generations and archive pages from a running node, and holds their files open while a
-//! client copies them.
+//! Serves generations and archive pages from a running node.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_tasks::{ApiKeyIdentity, TaskState, UpdateBackups};
+use futures::future::join_all;
+use lockstep_runtime::Priority;
+use lockstep_tasks::{ApiKeyIdentity, FIRST_SHARD, TaskState, UpdateBackups};
 use lockstep_types::versions::TASK_STORE;
 use lockstep_types::{
-    ApiError, BatchUid, Checkpoint, ErrorCode, IndexFile, PayloadRef, SharedBytes, TaskUid,
+    ApiError, BatchUid, IndexFile, PayloadRef, SharedBytes, TaskUid, TimestampMicros,
 };
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest, MemberList,
     compute_hash, to_file,
 };
+use super::held_files::{HeldCheckpoint, HeldFiles, build_unavailable_error};
 use super::index_replay::{ReplayProgress, replay_index_tasks};
 use super::pins::{ChangeBackups, run_pin_expiry, update_backups};
 use super::repetition::ReplayRequest;
+use super::shard_checkpoints::ShardCheckpoints;
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;
 use crate::read_barrier::pass_read_barrier;
+use crate::replica::{DigestCheck, count_batches, count_tasks, verify_position};
 use crate::write::Writer;
 
-/// A backup is closed after this long without a request.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_OPEN_BACKUP_COUNT: usize = 8;
 /// Each payload is held as a memory map or a small buffer, which outlives its deletion.
 const MAX_PAYLOAD_COUNT: usize = 10_000;
-const CHUNK_BYTES: u64 = 2 << 20;
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_INLINE_PAYLOAD_BYTES: u64 = 64 << 10;
 /// An archive page ends with the batch that reaches either limit.
 const MAX_PAGE_TASK_COUNT: usize = 1000;
 const MAX_PAGE_PAYLOAD_BYTES: u64 = 16 << 20;
-
-struct OpenBackup {
-    /// Keeps its files on disk.
-    _checkpoint: Option<Arc<Checkpoint>>,
-    /// Each file by its hexadecimal hash, with its content unless it is an index file.
-    files: BTreeMap<String, (IndexFile, Option<SharedBytes>)>,
-    /// The API key that opened it.
-    owner: OnceLock<ApiKeyIdentity>,
-}
 
 /// The payloads of the tasks from a checkpoint up to `next_task_uid`.
 struct CollectedPayloads {
@@ -55,59 +39,20 @@ struct CollectedPayloads {
     contents: Vec<(PayloadRef, SharedBytes)>,
 }
 
-/// Reads a chunk of the file with a hexadecimal hash from an offset, or closes the backup.
-#[derive(Serialize, Deserialize)]
-struct AccessBackup {
-    id: u64,
-    chunk: Option<(String, u64)>,
-}
-
-impl Request for AccessBackup {
-    type Response = Result<Bytes, ApiError>;
-    const SERVICE: &'static str = "backup.access";
-    const LANE: Lane = Lane::Bulk;
-}
-
-fn build_unavailable_error(cause: impl std::fmt::Display) -> ApiError {
-    let message =
-        format!("This node cannot serve a backup now: {cause}. Retry, or use another node.");
-    ApiError::new(ErrorCode::ReplicaUnavailable, message)
-}
-
-fn refuse_shards(state: &TaskState) -> Result<(), ApiError> {
-    match state.is_sharded() || state.get_pending_split().is_some() {
-        true => Err(ApiError::new(
-            ErrorCode::FeatureNotSupported,
-            "A cluster with shards has no backups.",
-        )),
-        false => Ok(()),
-    }
-}
-
 pub struct BackupSource {
     node: Arc<NodeContext>,
     writer: Arc<Writer>,
-    /// Each open backup by id, with the time of its last request.
-    open_backups: Mutex<BTreeMap<u64, (Arc<OpenBackup>, Instant)>>,
+    files: Arc<HeldFiles>,
 }
 
 impl BackupSource {
     pub(crate) fn start(writer: &Arc<Writer>, tasks: &BackgroundTasks) -> Arc<Self> {
         let node = &writer.node;
-        let source = Arc::new(Self {
-            node: node.clone(),
-            writer: writer.clone(),
-            open_backups: Mutex::default(),
-        });
-        let handler = source.clone();
-        node.endpoint.register_service(move |request: AccessBackup| {
-            let source = handler.clone();
-            async move { source.access_own_backup(request).await }
-        });
         node.leader_calls.register_service::<ChangeBackups>(node);
-        tasks.spawn_with(&source, async |source| source.run_expiry().await);
+        let files = HeldFiles::register(node);
+        tasks.spawn_with(&files, async |files| files.run_expiry().await);
         tasks.spawn_with(node, async |node| run_pin_expiry(&node).await);
-        source
+        Arc::new(Self { node: node.clone(), writer: writer.clone(), files })
     }
 
     /// Commits `update`. Returns the first batch and the first task that the cluster then retains.
@@ -129,27 +74,43 @@ impl BackupSource {
     /// Opens a backup of every task that was acknowledged before the call, or, without a leader,
     /// of every task that this node knows to be committed.
     pub async fn open_backup(&self) -> Result<BackupManifest, ApiError> {
-        self.check_capacity().await?;
+        self.files.check_capacity().await?;
         let started_at = self.node.replica.context.clock.get_time_micros();
         let is_stale = !pass_read_barrier(&self.node).await;
         if is_stale && self.node.read_state(|state| state.last_task_uid().is_none()) {
             return Err(build_unavailable_error("it has no task and reaches no leader"));
         }
-        let checkpoint = self.node.replica.snapshot_server.get_verified_checkpoint();
-        let next_task_uid =
-            checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.position.task_uid + 1);
+        let shards = self.node.read_state(|state| Vec::from_iter(state.list_shards()));
+        let holds = join_all(shards.iter().map(|shard| self.files.hold_checkpoint(*shard))).await;
+        let manifest = self.build_manifest(&holds, started_at, is_stale).await;
+        if manifest.is_err() {
+            self.files.release_checkpoints(holds.iter().flatten()).await;
+        }
+        manifest
+    }
+
+    async fn build_manifest(
+        &self,
+        holds: &[Result<HeldCheckpoint, ApiError>],
+        started_at: TimestampMicros,
+        is_stale: bool,
+    ) -> Result<BackupManifest, ApiError> {
+        let holds: Vec<_> = holds.iter().cloned().collect::<Result<_, _>>()?;
+        let checkpoints =
+            ShardCheckpoints(holds.iter().map(|it| (it.shard, it.checkpoint.clone())).collect());
+        self.verify_checkpoints(&checkpoints).await?;
+        let next_task_uid = count_tasks(checkpoints.get_lowest_position());
         let mut payloads = CollectedPayloads { next_task_uid, contents: Vec::new() };
         // The retention floor keeps moving during the export, so payloads are collected meanwhile.
         let mut export = std::pin::pin!(self.node.consensus.export_task_state());
         let records = loop {
-            collect_payloads(&self.node, &mut payloads).await?;
+            collect_payloads(&self.node, &checkpoints, &mut payloads).await?;
             let interval = self.node.config.replica.retention_interval / 4;
             if let Ok(result) = tokio::time::timeout(interval, &mut export).await {
                 break result.map_err(build_unavailable_error)?;
             }
         };
-        self.node.read_state(refuse_shards)?;
-        collect_payloads(&self.node, &mut payloads).await?;
+        collect_payloads(&self.node, &checkpoints, &mut payloads).await?;
 
         let hashed_records = records.clone();
         let hash = self
@@ -161,15 +122,31 @@ impl BackupSource {
         let contents =
             payloads.contents.into_iter().map(|(payload, bytes)| (to_file(&payload), bytes));
         let contents = contents.chain([(task_state, Arc::new(records) as SharedBytes)]).collect();
+        let mut other_checkpoints = checkpoints.0;
         Ok(BackupManifest {
-            location: self.hold_files(checkpoint.clone(), contents),
-            checkpoint,
+            location: self.files.hold_files(holds, contents),
+            checkpoint: other_checkpoints.remove(&FIRST_SHARD).flatten(),
+            other_checkpoints,
             task_state,
             task_store_version: TASK_STORE.current,
             payloads: payload_refs,
             started_at,
             is_stale,
         })
+    }
+
+    /// Waits until the local task state, which the backup exports, has the batch of each checkpoint.
+    async fn verify_checkpoints(&self, checkpoints: &ShardCheckpoints) -> Result<(), ApiError> {
+        let is_verified = |state: &TaskState| {
+            let mut checkpoints = checkpoints.0.values().flatten();
+            checkpoints.all(|it| verify_position(state, it.position) == DigestCheck::Matches)
+        };
+        let mut applied = self.node.consensus.watch_applied();
+        let wait = async {
+            while !self.node.read_state(is_verified) && applied.changed().await.is_ok() {}
+        };
+        let result = tokio::time::timeout(self.node.config.replica.lease_duration, wait).await;
+        result.map_err(|_| build_unavailable_error("its log does not confirm every checkpoint"))
     }
 
     /// Returns finished batches from `first_uid` on, and the API keys if they are newer than
@@ -184,13 +161,12 @@ impl BackupSource {
             return Err(build_unavailable_error("it reaches no leader"));
         }
         let mut page = self.node.read_state(|state| {
-            refuse_shards(state)?;
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
-            Ok::<_, ApiError>(page)
-        })?;
+            page
+        });
         page.cluster_id = self.node.endpoint.get_cluster_id();
         page.membership = Some(MemberList {
             log_position: self.node.consensus.get_applied(),
@@ -207,17 +183,15 @@ impl BackupSource {
             }
         }
         if !contents.is_empty() {
-            self.check_capacity().await?;
-            page.location = Some(self.hold_files(None, contents));
+            self.files.check_capacity().await?;
+            page.location = Some(self.files.hold_files(Vec::new(), contents));
         }
         Ok(page)
     }
 
     /// Makes the deletion of `owner` close a backup that this node has opened.
     pub fn set_owner(&self, location: &BackupLocation, owner: Option<ApiKeyIdentity>) {
-        if let Some(((backup, _), owner)) = self.open_backups.lock().get(&location.id).zip(owner) {
-            backup.owner.get_or_init(|| owner);
-        }
+        owner.into_iter().for_each(|owner| self.files.set_owner(location.id, owner));
     }
 
     /// Returns at most 2 MiB from `offset` of the file with the hexadecimal `hash`.
@@ -227,123 +201,19 @@ impl BackupSource {
         hash: String,
         offset: u64,
     ) -> Result<Bytes, ApiError> {
-        self.access_backup(location, Some((hash, offset))).await
+        self.files.access_backup(location, Some((hash, offset))).await
     }
 
     /// Releases the files of a backup. Does nothing if it is not open.
     pub async fn close_backup(&self, location: BackupLocation) -> Result<(), ApiError> {
-        self.access_backup(location, None).await.map(drop)
-    }
-
-    /// Never returns.
-    async fn run_expiry(&self) {
-        loop {
-            tokio::time::sleep(IDLE_TIMEOUT / 10).await;
-            self.close_backups(|_, requested_at| requested_at.elapsed() > IDLE_TIMEOUT).await;
-        }
-    }
-
-    async fn close_backups_of_deleted_keys(&self) {
-        let get_owner = |(id, (backup, _)): (&u64, &(Arc<OpenBackup>, _))| {
-            Some((*id, backup.owner.get()?.clone()))
-        };
-        let mut owners = BTreeMap::from_iter(self.open_backups.lock().iter().filter_map(get_owner));
-        owners.retain(|_, key| self.node.read_state(|state| state.check_key_exists(key).is_err()));
-        if !owners.is_empty() {
-            self.close_backups(|id, _| owners.contains_key(&id)).await;
-        }
-    }
-
-    async fn check_capacity(&self) -> Result<(), ApiError> {
-        self.close_backups_of_deleted_keys().await;
-        if self.open_backups.lock().len() < MAX_OPEN_BACKUP_COUNT {
-            return Ok(());
-        }
-        let message = format!("This node already has {MAX_OPEN_BACKUP_COUNT} open backups.");
-        Err(ApiError::new(ErrorCode::TooManyRequests, message))
-    }
-
-    fn hold_files(
-        &self,
-        checkpoint: Option<Arc<Checkpoint>>,
-        contents: Vec<(IndexFile, SharedBytes)>,
-    ) -> BackupLocation {
-        let index_files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
-        let files = index_files.map(|file| (*file, None));
-        let files = files.chain(contents.into_iter().map(|(file, bytes)| (file, Some(bytes))));
-        let files = files.map(|entry| (entry.0.hash.to_string(), entry)).collect();
-        let (id, backup) = (
-            self.node.runtime.random.generate_u64(),
-            OpenBackup { _checkpoint: checkpoint, files, owner: OnceLock::new() },
-        );
-        self.open_backups.lock().insert(id, (Arc::new(backup), Instant::now()));
-        BackupLocation { node_name: self.node.config.name.clone(), id }
-    }
-
-    /// A load balancer sends each request of one backup to any node.
-    async fn access_backup(
-        &self,
-        BackupLocation { node_name, id }: BackupLocation,
-        chunk: Option<(String, u64)>,
-    ) -> Result<Bytes, ApiError> {
-        let (request, view) = (AccessBackup { id, chunk }, self.node.consensus.get_view());
-        let mut members = view.members.values().filter(|_| node_name != self.node.config.name);
-        match members.find(|member| member.name == node_name) {
-            Some(member) => {
-                (self.node.endpoint.call(&member.address, &request, FORWARD_TIMEOUT).await)
-                    .map_err(|error| build_unavailable_error(format!("`{node_name}`: {error}")))?
-            }
-            None => self.access_own_backup(request).await,
-        }
-    }
-
-    async fn access_own_backup(&self, request: AccessBackup) -> Result<Bytes, ApiError> {
-        let AccessBackup { id, chunk } = request;
-        let Some((hash, offset)) = chunk else {
-            self.close_backups(|other_id, _| other_id == id).await;
-            return Ok(Bytes::new());
-        };
-        let backup = self.open_backups.lock().get_mut(&id).map(|(backup, requested_at)| {
-            *requested_at = Instant::now();
-            backup.clone()
-        });
-        let (file, content) =
-            backup.as_ref().and_then(|b| b.files.get(&hash)).ok_or_else(|| {
-                let name = &self.node.config.name;
-                let message =
-                    format!("Node `{name}` has no open backup `{id}` with the file `{hash}`.");
-                ApiError::new(ErrorCode::BackupNotFound, message)
-            })?;
-        let offset = offset.min(file.size_bytes);
-        match content {
-            Some(bytes) => {
-                let end = file.size_bytes.min(offset + CHUNK_BYTES);
-                Ok(Bytes::copy_from_slice(&(**bytes).as_ref()[offset as usize..end as usize]))
-            }
-            None => (self
-                .node
-                .replica
-                .snapshot_server
-                .read_index_file(*file, offset, CHUNK_BYTES)
-                .await)
-                .map_err(build_unavailable_error),
-        }
-    }
-
-    /// Dropping a backup may delete files, so it runs as a blocking job.
-    async fn close_backups(&self, is_closed: impl Fn(u64, Instant) -> bool) {
-        let closed: Vec<_> = self
-            .open_backups
-            .lock()
-            .extract_if(.., |id, (_, time)| is_closed(*id, *time))
-            .collect();
-        self.node.runtime.run_blocking(Priority::Background, move || drop(closed)).await;
+        self.files.access_backup(location, None).await.map(drop)
     }
 }
 
 /// Leaves `covered_until` at the time of the first task that the page lacks.
 fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage {
     let floor = state.retention().floor;
+    let first_uid = requested_uid.max(count_batches(state.get_highest_floor_position()));
     let previous_digest = requested_uid.checked_sub(1).and_then(|uid| {
         let floor_digest = floor.filter(|floor| floor.batch_uid == uid).map(|floor| floor.digest);
         floor_digest.or_else(|| state.get_replay_batch(uid)?.digest)
@@ -357,7 +227,6 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
     };
     let (mut task_count, mut payload_bytes) = (0, 0);
     let mut next_task_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
-    let first_uid = requested_uid.max(floor.map_or(0, |floor| floor.batch_uid + 1));
     for batch in (first_uid..).map_while(|uid| state.get_replay_batch(uid)) {
         let Some(digest) = batch.digest else { break };
         if task_count >= MAX_PAGE_TASK_COUNT || payload_bytes >= MAX_PAGE_PAYLOAD_BYTES {
@@ -376,7 +245,13 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
         }));
         task_count += tasks.len();
         let (uid, engine_version) = (batch.uid, batch.engine_version);
-        page.batches.push(ArchivedBatch { uid, engine_version, digest, tasks });
+        page.batches.push(ArchivedBatch {
+            uid,
+            engine_version,
+            digest,
+            tasks,
+            sharded: batch.sharded.clone(),
+        });
     }
     page.covered_until = state.get_replay_tasks_from(next_task_uid).next().map(|t| t.enqueued_at);
     page
@@ -384,11 +259,17 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
 
 async fn collect_payloads(
     node: &NodeContext,
+    checkpoints: &ShardCheckpoints,
     collected: &mut CollectedPayloads,
 ) -> Result<(), ApiError> {
     let first_uid = collected.next_task_uid;
+    if node.read_state(|state| state.list_shards().count()) != checkpoints.0.len() {
+        return Err(build_unavailable_error("a shard has just been split"));
+    }
     let tasks: Option<Vec<_>> = node.read_state(|state| {
-        let tasks = state.get_replay_tasks_from(first_uid).map(|task| (task.uid, task.payload));
+        let tasks = state.get_replay_tasks_from(first_uid).map(|task| {
+            (task.uid, task.payload.filter(|_| checkpoints.needs_payload(state, task)))
+        });
         let is_retained = state.retention().floor.is_none_or(|floor| floor.task_uid < first_uid);
         is_retained.then(|| tasks.collect())
     });

@@ -1,11 +1,12 @@
 //! The tasks that follow a generation's checkpoint, from its task state and from the archive.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use lockstep_tasks::{MAX_BATCH_TASK_COUNT, TaskState, TaskStatus};
+use lockstep_tasks::{FIRST_SHARD, MAX_BATCH_TASK_COUNT, RecoveredBatch, TaskState, TaskStatus};
 use lockstep_types::{
-    BatchInput, BatchUid, EngineError, IndexEngine, IndexOperation, TaskInput, TaskUid,
-    TimestampMicros, VerifiedPayload,
+    BatchInput, BatchUid, Checkpoint, EngineError, IndexEngine, IndexOperation, Placement,
+    TaskInput, TaskUid, TimestampMicros, VerifiedPayload,
 };
 
 use super::BackupError;
@@ -66,6 +67,8 @@ pub struct Timeline {
     /// The known tasks that were not finished, until the archive or the cluster gives their outcome.
     unfinished_uids: BTreeSet<TaskUid>,
     archived_tasks: VecDeque<(ArchivedTask, u32)>,
+    /// The batches of `archived_tasks`, and those of the last task that was read.
+    archived_batches: VecDeque<RecoveredBatch>,
     archive_files: std::vec::IntoIter<BatchUid>,
     /// A corrupt file after the last archived task that was read. It may hold the next task.
     corrupt_file_uid: Option<BatchUid>,
@@ -73,6 +76,8 @@ pub struct Timeline {
     /// Whether the archive after `archived_tasks` belongs to another history.
     is_archive_forked: bool,
     last_task: Option<(TaskUid, TimestampMicros)>,
+    /// Whether one checkpoint has every index.
+    has_one_shard: bool,
 }
 
 impl Timeline {
@@ -119,6 +124,7 @@ impl Timeline {
             catalog: catalog.clone(),
             validator: ArchiveValidator::new(&generation, &state),
             is_archive_forked: false,
+            has_one_shard: !state.is_sharded(),
             corrupt_file_uid: None,
             last_task: generation.last_task_uid.zip(generation.last_enqueued_at),
             generation,
@@ -127,9 +133,37 @@ impl Timeline {
             known_tasks: known_tasks.collect(),
             unfinished_uids: unfinished_tasks.map(|task| task.uid).collect(),
             archived_tasks: VecDeque::new(),
+            archived_batches: VecDeque::new(),
             archive_files,
         };
         Ok((timeline, state))
+    }
+
+    /// Moves the start of the timeline to the checkpoint that holds `index_uid`, and returns it.
+    /// `state` is the generation's.
+    pub fn select_index_checkpoint(
+        &mut self,
+        state: &TaskState,
+        index_uid: &str,
+    ) -> Result<Option<Arc<Checkpoint>>, BackupError> {
+        let first_uid = self.generation.get_replay_start().0;
+        let batches = (first_uid..).map_while(|uid| state.get_replay_batch(uid));
+        let mut placements =
+            batches.filter_map(|it| it.sharded.as_ref()?.placements.get(index_uid));
+        let placement = state.get_placement(index_uid).or(placements.next());
+        let shard =
+            placement.map_or(Some(FIRST_SHARD), Placement::get_only_shard).ok_or_else(|| {
+                BackupError::Unusable(format!(
+                    "`{index_uid}` is partitioned, so only `lockstep restore` restores it"
+                ))
+            })?;
+        let checkpoint =
+            self.generation.manifest.list_checkpoints().find_checkpoint(state, shard).cloned();
+        self.generation.manifest.checkpoint = checkpoint.clone();
+        self.generation.manifest.other_checkpoints.clear();
+        self.next_task_uid = self.generation.get_replay_start().1;
+        self.known_tasks.retain(|(task, _)| task.replay.uid >= self.next_task_uid);
+        Ok(checkpoint)
     }
 
     /// The uid after the last task that was read.
@@ -154,6 +188,11 @@ impl Timeline {
             return Ok(None);
         }
         loop {
+            while self
+                .archived_batches
+                .pop_front_if(|batch| batch.position.task_uid < uid)
+                .is_some()
+            {}
             while self.archived_tasks.pop_front_if(|(task, _)| task.replay.uid < uid).is_some() {}
             let needs_file = self.archived_tasks.is_empty() && !self.is_archive_forked;
             let Some(first_uid) = needs_file.then(|| self.archive_files.next()).flatten() else {
@@ -169,8 +208,10 @@ impl Timeline {
                     // Up to its last task, only the generation is known to have its own history.
                     let last_uid = self.generation.last_task_uid;
                     self.archived_tasks.retain(|(task, _)| Some(task.replay.uid) > last_uid);
+                    self.archived_batches.retain(|batch| Some(batch.position.task_uid) > last_uid);
                     break;
                 }
+                self.archived_batches.extend(batch.to_recovered_batch());
                 let tasks = batch.tasks.into_iter().map(|task| (task, batch.engine_version));
                 self.archived_tasks.extend(tasks);
             }
@@ -205,6 +246,11 @@ impl Timeline {
         }
     }
 
+    /// Returns the archived batch that ends with task `uid`, which was the last to be read.
+    pub(super) fn take_batch(&mut self, uid: TaskUid) -> Option<RecoveredBatch> {
+        self.archived_batches.pop_front_if(|batch| batch.position.task_uid == uid)
+    }
+
     pub fn read_payload(
         &self,
         task: &ArchivedTask,
@@ -212,15 +258,16 @@ impl Timeline {
         task.read_payload(&self.catalog.directory)
     }
 
-    /// Copies the generation's checkpoint into an empty `engine`. `report_progress` receives the size
-    /// of each copied chunk.
+    /// Copies `checkpoint` of the generation into an empty `engine`. `report_progress` receives the
+    /// size of each copied chunk.
     pub fn install_checkpoint(
         &self,
+        checkpoint: Option<&Checkpoint>,
         engine: &dyn IndexEngine,
         report_progress: &impl Fn(u64),
     ) -> Result<(), BackupError> {
         engine.load_committed_state()?;
-        let Some(checkpoint) = &self.generation.manifest.checkpoint else { return Ok(()) };
+        let Some(checkpoint) = checkpoint else { return Ok(()) };
         for (file, mut offset) in engine.set_transfer_target(checkpoint)? {
             let content = self.catalog.directory.read_file(file)?;
             for chunk in (*content).as_ref()[offset as usize..].chunks(COPY_CHUNK_BYTES) {
@@ -268,7 +315,7 @@ impl Timeline {
         let mut tasks = self.known_tasks.iter().rev().map(|(task, _)| &task.replay);
         let is_move = |operation| moves_index(operation, &selection.index_uid);
         let task = tasks.find(|task| task.uid < end_uid && task.operation.iter().any(is_move));
-        task.map(|task| task.uid)
+        task.map(|task| task.uid).filter(|_| self.has_one_shard)
     }
 
     /// Applies the selected tasks to `engine`, which holds the checkpoint, or only checks them if it

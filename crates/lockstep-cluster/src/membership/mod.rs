@@ -10,6 +10,7 @@ mod handover;
 mod links;
 mod operator;
 mod shards;
+mod splits;
 mod version;
 mod voters;
 
@@ -20,7 +21,8 @@ use degradation::DelayMonitor;
 use handover::Watchdog;
 use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
-pub(crate) use shards::{check_split, list_awaited_splits};
+pub(crate) use shards::list_awaited_splits;
+pub(crate) use splits::admit_split;
 pub(crate) use version::{check_peer_releases, raise_initial_version};
 use voters::VoterChanges;
 
@@ -40,6 +42,7 @@ impl Membership {
         let voters = VoterChanges::register(node);
         let admissions = Admissions::register(node, voters.clone());
         links::register_link_services(node);
+        splits::register_preparation_service(node);
         node.leader_calls.register_service::<operator::RemoveMember>(&voters);
         node.leader_calls.register_service::<operator::TransferLeadership>(node);
         tasks.spawn_with(&admissions, async |admissions| admissions.run_admission_requests().await);

@@ -4,42 +4,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::join_all;
 use lockstep_tasks::{
     Command, FIRST_SHARD, SHARDS_VERSION, SplitRequest, TaskOperation, TaskState,
 };
 use lockstep_types::{ApiError, ErrorCode, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::voters::{VoterChanges, is_member_fresh};
+use super::splits::admit_split;
+use super::voters::VoterChanges;
 use crate::leader_call::AttemptError;
-use crate::node_context::NodeContext;
 use crate::write::{TaskRequest, Writer};
-
-/// Fails unless `request` is valid, and a majority of its members is fresh. The state machine repeats
-/// only the first check. Without the second, a split would delay every write until it is aborted.
-pub(crate) async fn check_split(
-    node: &NodeContext,
-    request: &SplitRequest,
-) -> Result<(), ApiError> {
-    node.read_state(|state| state.check_split(request))?;
-    let view = node.consensus.get_view();
-    let probes = request.members.iter().map(async |name| {
-        let members = view.members.values().filter(|member| member.name == *name);
-        let replies = join_all(members.map(|member| is_member_fresh(node, member))).await;
-        (!replies.contains(&true)).then(|| format!("`{name}`"))
-    });
-    let stale_names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
-    if request.members.len() - stale_names.len() > request.members.len() / 2 {
-        return Ok(());
-    }
-    let message = format!(
-        "Shard {} cannot be split yet: {} must be running and fresh.",
-        request.source,
-        stale_names.join(", ")
-    );
-    Err(ApiError::new(ErrorCode::ReplicaUnavailable, message))
-}
 
 /// Returns the split that creates each shard which members ask for. It moves no index.
 pub(crate) fn list_awaited_splits(state: &TaskState) -> Vec<SplitRequest> {
@@ -68,7 +42,7 @@ pub(super) async fn run_layout_changes(writer: &Arc<Writer>) {
             tracing::debug!(%error, "cannot log the default partition count");
         }
         for request in node.read_state(list_awaited_splits) {
-            if check_split(node, &request).await.is_err() {
+            if admit_split(node, &request).await.is_err() {
                 continue;
             }
             tracing::info!(shard = request.target, members = ?request.members, "creating a shard");

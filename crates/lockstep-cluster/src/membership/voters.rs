@@ -26,9 +26,10 @@ impl Request for CheckFreshness {
     const LANE: Lane = Lane::Control;
 }
 
-pub(super) async fn is_member_fresh(node: &NodeContext, member: &Member) -> bool {
+/// Returns `None` if `member` does not answer.
+pub(super) async fn probe_freshness(node: &NodeContext, member: &Member) -> Option<bool> {
     let timeout = node.config.raft.call_timeout;
-    node.endpoint.call(&member.address, &CheckFreshness, timeout).await == Ok(true)
+    node.endpoint.call(&member.address, &CheckFreshness, timeout).await.ok()
 }
 
 fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
@@ -199,7 +200,7 @@ impl VoterChanges {
 
     /// A voter counts toward the majority that keeps the data, so a learner first copies the index.
     async fn is_ready_to_vote(&self, view: &ClusterView, id: NodeId, log_index: u64) -> bool {
-        is_member_fresh(&self.node, &view.members[&id]).await
+        probe_freshness(&self.node, &view.members[&id]).await == Some(true)
             && self.node.replica.payload_keeper.holds_retained_state(id, log_index).await
     }
 

@@ -7,9 +7,10 @@ use lockstep_cluster::backup::{
 use lockstep_index::SettingsPatch;
 use lockstep_ingest::payload::PayloadValidator;
 use lockstep_parameters::{Fields, Parameters};
-use lockstep_tasks::{TaskOperation, UpdateBackups};
+use lockstep_tasks::{SHARDS_VERSION, TaskOperation, TaskState, UpdateBackups};
 use lockstep_types::{
-    BatchUid, DocumentFormat, ErrorCode, IndexOperation, TaskUid, TimestampMicros, WriteMethod,
+    ApiError, BatchUid, DocumentFormat, ErrorCode, IndexOperation, TaskUid, TimestampMicros,
+    WriteMethod,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -83,10 +84,29 @@ fn parse_number(request: &Request, name: &str) -> ApiResult<Option<u64>> {
     request.query.parse_with(name, ErrorCode::BadRequest, parse_integer)
 }
 
+fn get_client_version(request: &Request) -> u32 {
+    let header = request.head.headers.get(CLIENT_VERSION_HEADER);
+    header.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(2)
+}
+
+fn build_old_client_error(subject: &str) -> ApiError {
+    api_error!(
+        ErrorCode::BadRequest,
+        "This `lockstep` binary is too old to read {subject}. Run the same command with the binary \
+         of the nodes."
+    )
+}
+
 pub(super) async fn open_backup(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let key = request.credential.get_key_identity();
-    let manifest = api.call_node(|node| async move {
+    let client_version = get_client_version(request);
+    let manifest = api.call_node(move |node| async move {
         let manifest = node.backups().open_backup().await?;
+        // An earlier release would store only the checkpoint of the first shard.
+        if client_version < SHARDS_VERSION && node.read_state(TaskState::uses_decisions) {
+            node.backups().close_backup(manifest.location).await?;
+            return Err(build_old_client_error("a backup of several shards"));
+        }
         node.backups().set_owner(&manifest.location, key);
         ApiResult::Ok(manifest)
     });
@@ -120,20 +140,14 @@ pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -
         ApiResult::Ok(page)
     });
     let page = page.await?;
-    let header = request.head.headers.get(CLIENT_VERSION_HEADER);
-    let client_version = header.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(2);
+    let client_version = get_client_version(request);
     if let Some(batch) = page.batches.iter().find(|it| it.get_min_client_version() > client_version)
     {
         if let Some(location) = page.location {
             api.call_node(|node| async move { node.backups().close_backup(location).await })
                 .await?;
         }
-        return Err(api_error!(
-            ErrorCode::BadRequest,
-            "This `lockstep` binary is too old to read batch {}. Run the same command with the \
-             binary of the nodes.",
-            batch.uid
-        ));
+        return Err(build_old_client_error(&format!("batch {}", batch.uid)));
     }
     Ok(build_response(BINARY_CONTENT_TYPE, encode_record(&page)))
 }

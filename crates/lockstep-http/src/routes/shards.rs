@@ -31,7 +31,8 @@ impl Parameters for ShardSplit {
             .describe("The names of the members of `shard` that form the new shard.");
         (fields.add("moveIndexes", &mut self.move_indexes, code))
             .describe("The new shard takes all that `shard` holds of these indexes.");
-        fields.add("halveIndexes", &mut self.halve_indexes, code).describe("Must be empty.");
+        (fields.add("halveIndexes", &mut self.halve_indexes, code))
+            .describe("The new shard takes half of what `shard` holds of these indexes.");
     }
 }
 
@@ -69,9 +70,9 @@ pub(super) fn check_index_shards(api: &Api, shards: Vec<ShardId>) -> ApiResult<B
     collect_distinct("shards", shards)
 }
 
-fn check_moved_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
+fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
     let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
-    for uid in &split.moved_indexes {
+    for uid in split.moved_indexes.union(&split.halved_indexes) {
         match api.node.read_state(|state| state.get_placement(uid).cloned()) {
             None => drop(version.get_index(uid)?),
             Some(placement) if placement.contains(split.source) => {}
@@ -91,26 +92,26 @@ fn check_moved_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
 pub(super) async fn split_shard(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let ShardSplit { shard, members, move_indexes, halve_indexes } =
         request.read_parameters().await?;
-    if halve_indexes.is_some_and(|uids| !uids.is_empty()) {
-        return Err(api_error!(
-            ErrorCode::FeatureNotSupported,
-            "Halving an index is not supported. Create an index with several `shards`, import the \
-             documents into it, and swap the two."
-        ));
-    }
     let split = SplitRequest {
         source: shard,
         target: None,
         members: collect_distinct("members", members)?,
         moved_indexes: collect_distinct("moveIndexes", move_indexes.unwrap_or_default())?,
-        halved_indexes: BTreeSet::new(),
+        halved_indexes: collect_distinct("halveIndexes", halve_indexes.unwrap_or_default())?,
     };
-    split.moved_indexes.iter().try_for_each(|uid| access.check_body_index_uid(uid))?;
+    if let Some(uid) = split.moved_indexes.intersection(&split.halved_indexes).next() {
+        return Err(api_error!(
+            ErrorCode::BadRequest,
+            "Index `{uid}` cannot be both moved and halved."
+        ));
+    }
+    let mut index_uids = split.moved_indexes.union(&split.halved_indexes);
+    index_uids.try_for_each(|uid| access.check_body_index_uid(uid))?;
     let checked_split = split.clone();
-    let result = api.call_node(|node| async move { node.check_split(&checked_split).await }).await;
+    let result = api.call_node(|node| async move { node.admit_split(&checked_split).await }).await;
     check_cluster_version(api)?;
     // A repetition of a registered split fails these checks, and still gets its task.
-    let validation_error = check_moved_indexes(api, &split).and(result).err();
+    let validation_error = check_split_indexes(api, &split).and(result).err();
     let operation = TaskOperation::SplitShard(Box::new(split));
     let task = TaskRequest { validation_error, ..TaskRequest::new(operation) };
     submit_request(api, request, task, None, json!({})).await

@@ -5,7 +5,7 @@ use lockstep_types::{ApiError, BatchResult, ErrorCode, TaskUid, TimestampMicros}
 
 use super::decisions::{abort_tasks, decide_batch_without_shards, select_tasks, withdraw_task};
 use crate::{
-    FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, Reply, TaskState, TaskStatus,
+    FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, Reply, ShardedBatch, TaskState, TaskStatus,
     build_shard_unavailable_error,
 };
 
@@ -76,6 +76,19 @@ fn insert_batch(
         (tasks.take_while(|task| task.split.is_none()).count(), None)
     };
     let last_task_uid = first_task_uid + task_count as u64 - 1;
+    push_batch(state, last_task_uid, log_index, timestamp, engine_version, sharded);
+}
+
+/// Starts a batch of the unbatched tasks through `last_task_uid`.
+pub(super) fn push_batch(
+    state: &mut TaskState,
+    last_task_uid: TaskUid,
+    log_index: u64,
+    timestamp: TimestampMicros,
+    engine_version: u32,
+    sharded: Option<Box<ShardedBatch>>,
+) {
+    let first_task_uid = state.header.next_unbatched_task_uid;
     let uid = state.header.next_batch_uid;
     state.header.next_batch_uid += 1;
     state.header.next_unbatched_task_uid = last_task_uid + 1;
@@ -123,7 +136,7 @@ pub(super) fn finish_batches(state: &mut TaskState, entry: FinishBatch) -> Resul
     Ok(())
 }
 
-fn finish_batch(
+pub(super) fn finish_batch(
     state: &mut TaskState,
     result: BatchResult,
     timestamp: TimestampMicros,

@@ -124,7 +124,7 @@ pub(super) fn decide_batch(state: &mut TaskState, entry: DecideBatch) -> Result<
     Ok(())
 }
 
-fn record_decision(state: &mut TaskState, decision: BatchDecision) {
+pub(super) fn record_decision(state: &mut TaskState, decision: BatchDecision) {
     for (index_uid, placement) in &decision.placements {
         match placement {
             Some(placement) => state.placements.insert(index_uid.clone(), placement.clone()),

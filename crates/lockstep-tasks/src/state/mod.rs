@@ -7,6 +7,7 @@ mod queries;
 mod recovery;
 mod registration;
 mod retention;
+mod shard_recovery;
 mod splits;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use self::batching::{fail_task, finish_batches, start_batch, start_sharded_batch
 use self::decisions::{decide_batch, revise_task, suspend_shard};
 use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
+pub use self::shard_recovery::RecoveredBatch;
 pub use self::splits::{SHARDS_VERSION, SplitBlocker};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;

@@ -67,6 +67,7 @@ impl TaskState {
     /// Forgets the old members, and releases the finished batches up to `checkpoint`.
     pub fn reset_retention(&mut self, checkpoint: Option<BatchUid>) {
         self.header.retention.members.clear();
+        self.header.layout.forget_members();
         self.header.backups = Default::default();
         self.header.term_starts.clear();
         let request_ids = Vec::from_iter(self.queued_writes().map(|write| write.request_id));
@@ -130,7 +131,15 @@ impl TaskState {
         let canceled_by = record.as_ref().and_then(|task| task.canceled_by);
         let version = replay.engine_version.unwrap_or(0);
         self.header.cluster_version = version.max(self.header.cluster_version);
+        if let Some(shard) = replay.unavailable_shard {
+            self.idempotency.record_abort(replay.uid, replay.enqueued_at, shard);
+        }
         if replay.uid < self.header.next_task_uid {
+            if let Some(known) = self.replay_tasks.get_mut(&replay.uid) {
+                (known.shards, known.split) = (replay.shards, replay.split);
+                known.unavailable_shard = replay.unavailable_shard;
+                known.client_key.take_if(|_| replay.unavailable_shard.is_some());
+            }
             if replay.uid >= self.header.next_unbatched_task_uid
                 && let Some(known) = self.replay_tasks.get_mut(&replay.uid)
             {

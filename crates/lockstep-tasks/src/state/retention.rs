@@ -160,6 +160,8 @@ fn release_batch(state: &mut TaskState, batch_uid: BatchUid) {
 }
 
 pub(super) fn rebuild_retained_payloads(state: &mut TaskState) {
+    (state.retained_payloads, state.retained_payload_task_uids, state.retained_payload_bytes) =
+        Default::default();
     let payloads = state.replay_tasks.values().filter_map(|task| Some((task.uid, task.payload?)));
     for (task_uid, payload) in Vec::from_iter(payloads) {
         retain_payload(state, task_uid, payload);

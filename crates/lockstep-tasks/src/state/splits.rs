@@ -28,19 +28,21 @@ impl TaskState {
         voter_count.clamp(1, FAULT_TOLERANT_MEMBER_COUNT)
     }
 
-    /// Returns the new shard and its members, which include all that wait for it.
-    fn resolve_split(&self, request: &SplitRequest) -> (ShardId, BTreeSet<String>) {
+    /// Selects the new shard. Also returns its members, which include all that wait for it.
+    pub fn resolve_split(&self, request: &SplitRequest) -> (ShardSplit, BTreeSet<String>) {
         let mut awaited = self.list_awaited_shards();
         let common_shard = awaited.iter().find(|(_, names)| names.is_superset(&request.members));
         let find_unused_id = || (1..).find(|id| !self.has_shard(*id) && !awaited.contains_key(id));
         let target = request.target.or(common_shard.map(|(id, _)| *id)).or_else(find_unused_id);
         let target = target.expect("there are fewer shards than ids");
         let waiting_names = awaited.remove(&target).filter(|_| request.source == FIRST_SHARD);
-        (target, &request.members | &waiting_names.unwrap_or_default())
+        let SplitRequest { source, moved_indexes, halved_indexes, .. } = request.clone();
+        let split = ShardSplit { source, target, moved_indexes, halved_indexes };
+        (split, &request.members | &waiting_names.unwrap_or_default())
     }
 
     pub fn find_split_blocker(&self, request: &SplitRequest) -> Option<SplitBlocker> {
-        let (source, (target, members)) = (request.source, self.resolve_split(request));
+        let (ShardSplit { source, target, .. }, members) = self.resolve_split(request);
         let version = self.cluster_version();
         let cause = if version < SHARDS_VERSION {
             Some(format!(
@@ -129,14 +131,14 @@ impl TaskState {
         task_uid: TaskUid,
         request: SplitRequest,
     ) -> (ShardSplit, String) {
-        let (target, members) = self.resolve_split(&request);
-        let SplitRequest { source, moved_indexes, halved_indexes, .. } = request;
+        let (split, members) = self.resolve_split(&request);
+        let (source, target) = (split.source, split.target);
         let details = serde_json::json!({
-            "shard": source, "newShard": target, "members": members, "moveIndexes": moved_indexes,
-            "halveIndexes": halved_indexes,
+            "shard": source, "newShard": target, "members": members, "moveIndexes": split.moved_indexes,
+            "halveIndexes": split.halved_indexes,
         });
         self.header.layout.pending_split = Some(PendingSplit { task_uid, source, target, members });
-        (ShardSplit { source, target, moved_indexes, halved_indexes }, details.to_string())
+        (split, details.to_string())
     }
 
     /// Adds the shard of the pending split, which the batch `batch_uid` has decided. It inherits the

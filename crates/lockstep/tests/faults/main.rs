@@ -31,6 +31,8 @@ mod retention;
 mod safe_to_stop;
 mod self_repair;
 mod shard_reads;
+mod shard_layout;
+mod shard_recovery;
 mod undo;
 mod undo_failed_tasks;
 mod undo_outcomes;

@@ -428,7 +428,11 @@ async fn replay_of_small_additions_keeps_the_segment_count_bounded() -> Result<(
     assert_eq!(timeline.get_next_task_uid(), 0);
     let options = EngineOptions { merges_in_background: false, ..Default::default() };
     let engine = Engine::open(&cluster.get_scratch_directory().join("indexes"), options)?;
-    timeline.install_checkpoint(&engine, &|_| ())?;
+    timeline.install_checkpoint(
+        timeline.generation.manifest.checkpoint.as_deref(),
+        &engine,
+        &|_| (),
+    )?;
     let selection = IndexSelection {
         index_uid: "catalog".into(),
         until_task_uid: None,

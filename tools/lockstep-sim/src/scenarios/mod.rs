@@ -34,6 +34,7 @@ mod random_order;
 mod replica;
 mod shard_decisions;
 mod small_writes;
+mod shard_layout;
 mod staleness;
 mod stores;
 mod writes;

@@ -1,0 +1,208 @@
+//! Builds the task state of a restore from a backup directory.
+
+use std::sync::Arc;
+
+use lockstep_tasks::{FIRST_SHARD, RecoveredBatch, ReplayTask, TaskState};
+use lockstep_types::{Checkpoint, ShardId, TaskUid, TimestampMicros};
+
+use super::BackupError;
+use super::catalog::BackupCatalog;
+use super::format::{ApiKeys, Generation};
+use super::founding_check::check_old_founders;
+use super::timeline::Timeline;
+use crate::ClusterConfig;
+use crate::consensus::{Member, decode_members};
+
+/// The state that a restore founds a cluster from. Building it changes no file.
+pub struct RestorePlan {
+    pub(super) catalog: BackupCatalog,
+    /// Not yet read.
+    pub(super) timeline: Timeline,
+    pub(super) state: TaskState,
+    pub(super) history_end: HistoryEnd,
+    /// Whether the backup's tasks after those of `state` are unreadable, so that its end is unknown.
+    pub(super) has_later_damage: bool,
+    pub(super) revocations_known_until: TimestampMicros,
+}
+
+/// The end of the old cluster's known tasks, from which the uid gap is counted.
+#[derive(Clone, Copy)]
+pub(super) struct HistoryEnd {
+    pub unused_uid: TaskUid,
+    pub timestamp_micros: u64,
+}
+
+impl HistoryEnd {
+    pub fn from_state(state: &TaskState) -> Self {
+        Self { unused_uid: state.next_task_uid(), timestamp_micros: state.last_timestamp() }
+    }
+}
+
+impl RestorePlan {
+    /// Selects the tasks through `until_uid`, or through the end of the archive, and the newest keys
+    /// that are not younger. Fails if the backup once had a selected task that it now lacks.
+    /// With `allows_missing_keys`, the newest generation's API keys replace a missing record of them.
+    pub fn new(
+        catalog: BackupCatalog,
+        until_uid: Option<TaskUid>,
+        allows_missing_keys: bool,
+    ) -> Result<Self, BackupError> {
+        // Every `until_uid` counts the uid gap from the same task.
+        let whole_plan = until_uid.map(|_| Self::new(catalog.clone(), None, true));
+        let (backup_end, has_later_damage) = match whole_plan.transpose() {
+            Ok(plan) => (plan.map(|plan| plan.history_end), false),
+            Err(_) => (None, true),
+        };
+        let recorded_uid = catalog.read_recorded_task_uid()?;
+        let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
+            until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
+        })?;
+        let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
+        let mut batches = Vec::new();
+        loop {
+            let (task, engine_version) = match tasks.read_next_task(until_uid) {
+                Ok(Some(task)) => task,
+                Ok(None) if until_uid.is_some() || state.last_task_uid() >= recorded_uid => break,
+                Ok(None) | Err(BackupError::Gap(_)) => {
+                    let cause =
+                        "a file in archive/ or generations/ is missing, or was never written";
+                    return Err(build_gap_error(&state, cause));
+                }
+                Err(error @ (BackupError::Corrupt(_) | BackupError::Unsupported { .. })) => {
+                    return Err(build_gap_error(&state, &error.to_string()));
+                }
+                Err(error) => return Err(error),
+            };
+            let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
+            batches.extend(tasks.take_batch(replay.uid));
+            state.recover_task(replay, task.record, task.summary);
+        }
+        if state.uses_decisions() || batches.iter().any(|batch| batch.sharded.is_some()) {
+            recover_decisions(&mut state, batches, until_uid)?;
+        }
+        let stored_keys = catalog.read_api_keys()?;
+        // A writer stores the keys before the generation or the batches that it has read with them.
+        let manifest = &timeline.generation.manifest;
+        let mut revocations_known_until = match (&stored_keys, backup_end) {
+            (None, _) => generation_timestamp,
+            (Some(_), end) => end.map_or(state.last_timestamp(), |end| end.timestamp_micros),
+        };
+        if !manifest.is_stale {
+            revocations_known_until = revocations_known_until.max(manifest.started_at);
+        }
+        let newest_keys = match stored_keys {
+            None if allows_missing_keys => {
+                Some(ApiKeys::from_state(&Timeline::open(&catalog, |_| true)?.1))
+            }
+            None if catalog.expects_api_keys()? => {
+                return Err(BackupError::Unusable(
+                    "the backup's file `api-keys` is missing; to restore the keys of the newest \
+                     generation, including any that were revoked after it, add \
+                     `--allow-missing-api-keys`"
+                        .into(),
+                ));
+            }
+            keys => keys,
+        };
+        let key_timestamp = newest_keys.as_ref().and_then(|keys| keys.last_timestamp);
+        revocations_known_until = revocations_known_until.max(key_timestamp.unwrap_or(0));
+        if let Some(ApiKeys { mut keys, .. }) =
+            newest_keys.filter(|keys| keys.revision > state.api_key_revision())
+        {
+            keys.retain(|key| until_uid.is_none() || key.created_at <= state.last_timestamp());
+            state.replace_api_keys(keys);
+        }
+        let history_end = backup_end
+            .filter(|end| end.unused_uid >= state.next_task_uid())
+            .unwrap_or_else(|| HistoryEnd::from_state(&state));
+        Ok(Self {
+            catalog,
+            timeline,
+            state,
+            history_end,
+            has_later_damage,
+            revocations_known_until,
+        })
+    }
+
+    /// Fails if the old founders would not find a cluster that the node of `config` restores.
+    /// Returns `true` instead if its `--peers` names none of the old members.
+    pub fn check_old_founders(&self, config: &ClusterConfig) -> Result<bool, BackupError> {
+        // With `--until-task`, the newest generation is not needed, and may be damaged.
+        let newest = self.catalog.find_newest_generation().ok().flatten();
+        let members = match newest.and_then(|newest| self.read_members(&newest).ok()) {
+            Some(members) => members,
+            None => self.read_members(&self.timeline.generation)?,
+        };
+        check_old_founders(config, &members)
+    }
+
+    /// Returns the members of `generation`, or those that the archive has seen since.
+    fn read_members(&self, generation: &Generation) -> Result<Vec<Member>, BackupError> {
+        let archived = self.catalog.read_membership()?;
+        if let Some(list) = archived.filter(|list| list.log_position >= generation.log_position) {
+            return Ok(list.members);
+        }
+        let bytes = self.catalog.directory.read_file(generation.manifest.task_state)?;
+        decode_members((*bytes).as_ref(), generation.manifest.task_store_version)
+            .map_err(|error| BackupError::Unusable(format!("cannot decode the members: {error}")))
+    }
+
+    /// Returns the shard that the node of `config` has in the restored cluster.
+    pub fn find_node_shard(&self, config: &ClusterConfig) -> Result<ShardId, BackupError> {
+        let shard = self.state.get_recovered_shard(&config.name).unwrap_or(config.requested_shard);
+        self.state.has_shard(shard).then_some(shard).ok_or_else(|| {
+            let shards = Vec::from_iter(self.state.list_shards());
+            BackupError::Unusable(format!(
+                "`--shard` is {shard}, and the backup has the shards {shards:?}"
+            ))
+        })
+    }
+
+    pub(super) fn find_checkpoint(&self, shard: ShardId) -> Option<Arc<Checkpoint>> {
+        let checkpoints = self.timeline.generation.manifest.list_checkpoints();
+        checkpoints.find_checkpoint(&self.state, shard).cloned()
+    }
+
+    /// The size of the generation's files that a node of `shard` copies.
+    pub fn count_bytes(&self, shard: ShardId) -> u64 {
+        let payloads =
+            self.timeline.generation.manifest.payloads.iter().filter(|_| shard == FIRST_SHARD);
+        let checkpoint = self.find_checkpoint(shard);
+        let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
+        files.map(|file| file.size_bytes).chain(payloads.map(|payload| payload.size_bytes)).sum()
+    }
+}
+
+/// Gives the recovered tasks their original batches, because the shards apply logged decisions.
+fn recover_decisions(
+    state: &mut TaskState,
+    batches: Vec<RecoveredBatch>,
+    until_uid: Option<TaskUid>,
+) -> Result<(), BackupError> {
+    let result = batches.into_iter().try_for_each(|batch| state.recover_batch(batch));
+    let is_undecided = |uid| state.is_sharded() && state.get_task_decision(uid).is_none();
+    let cause = match (result, until_uid) {
+        (Err(error), _) => format!("the backup has a gap: {}", error.message),
+        (Ok(()), Some(uid)) if is_undecided(uid) => format!(
+            "with shards, a restore ends with a whole batch, and the backup has none that ends with \
+             task {uid}"
+        ),
+        (Ok(()), _) => return Ok(()),
+    };
+    let advice = state.last_finished_position().map_or(String::new(), |position| {
+        format!("; to restore the batches before that, use `--until-task {}`", position.task_uid)
+    });
+    Err(BackupError::Unusable(cause + &advice))
+}
+
+/// `state` has the tasks before the gap.
+fn build_gap_error(state: &TaskState, cause: &str) -> BackupError {
+    let advice = state.last_task_uid().map_or(String::new(), |uid| {
+        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
+    });
+    BackupError::Unusable(format!(
+        "the backup has a gap at task {}: {cause}{advice}",
+        state.next_task_uid()
+    ))
+}
