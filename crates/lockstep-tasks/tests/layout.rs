@@ -235,7 +235,8 @@ fn invalid_split_is_rejected_with_its_cause() {
     for (request, expected) in [
         (build_split(5, 8..11), "no shard 5"),
         (SplitRequest { target: Some(1), ..build_split(0, 8..11) }, "shard 1 exists"),
-        (build_split(0, 7..10), "no member named `n7`"),
+        (build_split(0, 7..10), "`n7` is in shard 1"),
+        (build_split(0, 9..12), "no member named `n11`"),
         (build_split(0, [2, 8, 9]), "`n2` votes"),
         (build_split(0, 8..10), "needs 3 members, and has 2"),
         (build_split(0, []), "needs 3 members, and has 0"),

@@ -82,7 +82,10 @@ impl TaskState {
 
     fn find_member_blocker(&self, source: ShardId, members: &BTreeSet<String>) -> Option<String> {
         if let Some(name) = members.iter().find(|it| self.get_member_shard(it) != Some(source)) {
-            return Some(format!("shard {source} has no member named `{name}`"));
+            return Some(match self.get_member_shard(name) {
+                Some(shard) => format!("`{name}` is in shard {shard}"),
+                None => format!("shard {source} has no member named `{name}`"),
+            });
         }
         let voters = BTreeSet::from_iter(self.get_required_voter_sets().into_iter().flatten());
         let mut records = self.header.layout.records.iter();

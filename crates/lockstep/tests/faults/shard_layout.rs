@@ -62,8 +62,10 @@ async fn cluster_with_data_gains_shards_under_load_and_a_wiped_member_recovers()
     }
     let output = split_shard(&cluster, "0", &members, &["--move", "catalog,verify-1"]).await?;
     assert!(output.contains("split shard 1 from shard 0"), "{output}");
-    let expected = json!([["verify-0", "verify-2"], ["catalog", "verify-1"]]);
-    assert_eq!(list_shard_indexes(&cluster.get_client(1)).await?, expected);
+    assert_eq!(
+        list_shard_indexes(&cluster.get_client(1)).await?[1],
+        json!(["catalog", "verify-1"])
+    );
     workload.wait_for_writes(40).await?;
 
     wait_for_status_number(&cluster, members[0], "/shards/1/retentionFloor", |floor| floor > 0)

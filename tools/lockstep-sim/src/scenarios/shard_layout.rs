@@ -185,8 +185,9 @@ fn retained_tasks_refuse_writes_only_for_a_shard_without_a_majority() {
             assert_eq!(simulation.read_layout(TaskState::count_retained_tasks), MAX_TASK_COUNT);
 
             simulation.start_hosts(&[3]);
-            simulation
-                .wait_until(|it| it.read_layout(TaskState::count_retained_tasks) < MAX_TASK_COUNT);
+            simulation.wait_until(|it| {
+                it.get_node(0).read_state(TaskState::count_retained_tasks) < MAX_TASK_COUNT
+            });
             assert_eq!(simulation.write_to_shard(0), Ok(()));
         },
     );
@@ -202,6 +203,7 @@ fn removal_needs_a_majority_of_the_remaining_members_with_the_data() {
 
         for index in [3, 4] {
             simulation.remove_host(0, index).unwrap();
+            simulation.hosts[index].is_leaving = true;
         }
         let error = simulation.remove_host(0, 5).unwrap_err();
         assert!(error.message.contains("only member of shard 1"), "{error}");
