@@ -108,7 +108,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
         "highlightPostTag": "]", "showMatchesPosition": true, "sort": ["price:asc"],
         "filter": ["price > 1", ["shop = north", "shop = south"]], "distinct": "shop",
         "matchingStrategy": "all", "locales": ["eng"], "attributesToSearchOn": ["name"], "rankingScoreThreshold": 0.1,
-        "showRankingScore": true, "showRankingScoreDetails": true,
+        "showRankingScore": true, "showRankingScoreDetails": true, "priceLists": [],
     });
     let search = merge_objects(&[
         &query,
@@ -173,7 +173,7 @@ async fn schemas_match_requests_and_responses() -> Result<()> {
     let key_uid = "6062abda-a5aa-4414-ac91-ecd7944c0f8d";
     let key = json!({
         "uid": key_uid, "name": "shop", "description": null, "actions": ["search"],
-        "indexes": ["*"], "excludeAttributes": ["cost"], "expiresAt": "2999-01-01",
+        "indexes": ["*"], "excludeAttributes": ["cost"], "priceLists": [42], "expiresAt": "2999-01-01",
     });
     client.post_all_fields("/keys", key).await?;
     for (route, body) in [
