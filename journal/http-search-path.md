@@ -289,3 +289,30 @@ refusals per admission: with three, twice the capacity and one retry entered it,
 8 cores, where the two clients could not send every search, and 79% and 65% on 3 cores. In the run of 79%, a
 search cost 312 µs and each of its 3.4 refusals 22 µs. 90% needs 12 µs, of which the kernel takes 6-7. The rest
 is flat over hyper, tokio and the dispatch, so only a separate parser for refusals could reach it.
+
+## Batches of each stage
+
+A prototype listener without authentication, admission, leases, metrics and timeouts served 25-33% more searches.
+A profile with call graphs gave the engine 72% of a saturated node, hyper and the executor 7%, the kernel 6% and the
+handlers the rest. No function took 1%. The same path takes 21 µs on an empty index and 80 µs between real searches,
+so the cost is not its instructions: each search evicts its code and data from the caches. A request was polled four
+times, each on whichever worker had just finished a search.
+
+Method: 6 million documents, one node on 3 cores, 96 closed-loop connections of a replay client on a fourth. The variants
+were switched in one process every second, four times each, on a machine with a load average of 100.
+
+| Change, each with those above | CPU per search, µs | Outside the engine, µs |
+| --- | --- | --- |
+| Before | 252 | 80.5 |
+| A search that waited for a permit resumes in the queue of searches, which saves one poll | 244 | 75.3 |
+| Responses are written in the next batch, at most 1 ms later | 230 | 71.0 |
+| One worker polls the whole batch, while the others only search | 220 | 58.3 |
+| No `TCP_INFO` for a connection that was answered within 2 s | 211 | 56.0 |
+| Rejected: batches 2 ms apart | 216 | 54.1 |
+
+That is 1.19 times the throughput, with hyper, one request path and every check. At 70% utilization nothing queues, so
+nothing is batched or gained: 283 against 280 µs. A node beside a feed is always saturated, because
+[the feed takes its idle cores](core-scheduler.md).
+
+Of the remaining quarter, the kernel has 5.8 points, parsing the search 2.5, and the poll that executes it 4.
+Another HTTP parser could save at most hyper's 3 points, and was not built.

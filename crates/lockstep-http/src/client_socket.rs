@@ -42,7 +42,11 @@ impl ClientSocket {
     }
 
     pub(crate) fn record_response(&mut self) {
-        if self.get_wait_start_time().elapsed() <= MAX_REQUEST_DURATION {
+        let is_recent = |time: Instant| time.elapsed() <= MAX_REQUEST_DURATION;
+        // The wait began no earlier than `responded_promptly_at`, which saves a system call.
+        if self.responded_promptly_at.is_some_and(is_recent)
+            || is_recent(self.get_wait_start_time())
+        {
             self.responded_promptly_at = Some(Instant::now());
         }
         self.responded_at = Some(Instant::now());

@@ -4,22 +4,22 @@
 //! more threads than cores to stay responsive, which then preempt each other. Here tokio provides
 //! only sockets and timers (see `journal/http-search-path.md`):
 //!
-//! - One worker per core is active. Between two searches it polls every ready task and, each
-//!   millisecond, the I/O driver, so requests are read, queued and refused without a context switch.
-//! - All workers share two FIFO queues, so no task waits behind one particular search.
+//! - One worker per core is active. Each millisecond, one of them polls the I/O driver and every ready
+//!   task between two searches, so requests are read, queued and refused without a context switch.
+//! - All workers share FIFO queues, so no task waits behind one particular search.
 //! - A watchdog activates a spare worker for each one that is stalled in a slow poll, and more
 //!   while searches wait for pages of the index to be read from disk.
 //! - A core that a background job holds has no active worker.
 
 mod demand;
 mod paging;
+mod queues;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
@@ -34,13 +34,14 @@ use tokio::runtime::{Handle, Runtime};
 
 use self::demand::CoreDemand;
 use self::paging::PagingMonitor;
+use self::queues::{CURRENT_POLL, CurrentPoll, Stage, TaskQueues, TaskStage};
+pub(crate) use self::queues::{wait_for_turn, yield_to_io, yield_to_searches};
 use crate::HttpConfig;
 use crate::config::PAGING_CONCURRENCY_FACTOR;
 
 /// Workers beyond the search permits, for I/O and for slow handlers that take no permit.
 const EXTRA_WORKER_COUNT: usize = 16;
-/// While tasks are queued, new requests are read in batches this far apart, which keeps the network
-/// code and the engine from evicting each other from the CPU's caches.
+/// While searches are queued, requests are read and responses written in batches this far apart.
 const DRIVER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 /// A worker is stalled once its poll spans this many watchdog ticks.
@@ -49,35 +50,11 @@ const STALL_TICK_COUNT: u64 = 2;
 /// pass a request body to its handler.
 const POLLS_PER_READY_TASK: usize = 3;
 
-#[derive(Clone, Copy, PartialEq)]
-enum PollState {
-    NotPolling,
-    Polling,
-    /// The task that is being polled has called [`yield_to_io`].
-    Yielded,
-}
-
-thread_local!(static POLL_STATE: Cell<PollState> = const { Cell::new(PollState::NotPolling) });
-
-/// Lets the ready tasks run before the calling task, which then blocks its worker.
-pub(crate) async fn yield_to_io() {
-    let mut should_yield = POLL_STATE.get() != PollState::NotPolling;
-    poll_fn(|context| {
-        if !std::mem::take(&mut should_yield) {
-            return Poll::Ready(());
-        }
-        POLL_STATE.set(PollState::Yielded);
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
-}
-
 #[derive(Default)]
 struct State {
-    ready_tasks: VecDeque<Runnable>,
-    /// Tasks that called [`yield_to_io`].
-    blocking_tasks: VecDeque<Runnable>,
+    queues: TaskQueues,
+    /// The workers that are polling a batch of ready tasks.
+    batching_count: usize,
     /// Worker indexes. The last one has the warmest CPU caches.
     inactive_workers: Vec<usize>,
     /// For each worker, the tick in which its current poll began.
@@ -98,10 +75,6 @@ struct State {
 }
 
 impl State {
-    fn count_queued_tasks(&self) -> usize {
-        self.ready_tasks.len() + self.blocking_tasks.len()
-    }
-
     fn count_active_workers(&self) -> usize {
         self.poll_starts.len() - self.inactive_workers.len()
     }
@@ -125,16 +98,11 @@ struct Scheduler {
 }
 
 impl Scheduler {
-    fn enqueue_task(&self, task: Runnable, is_self_wake: bool) {
-        let poll_state = POLL_STATE.get();
+    fn enqueue_task(&self, task: Runnable, stage: Stage) {
         let mut state = self.state.lock();
-        if is_self_wake && poll_state == PollState::Yielded {
-            state.blocking_tasks.push_back(task);
-        } else {
-            state.ready_tasks.push_back(task);
-        }
+        state.queues.push_task(task, stage);
         // Every other active worker examines the queues after its current poll.
-        if poll_state == PollState::NotPolling
+        if CURRENT_POLL.get().is_none()
             && let Some(waker) = state.driver_waker.take()
         {
             drop(state);
@@ -199,7 +167,7 @@ impl Scheduler {
         let placement = self.placements[worker_index].wait();
         placement.release_cpu();
         state.inactive_workers.push(worker_index);
-        if state.count_queued_tasks() > 0 {
+        if state.queues.count_tasks() > 0 {
             self.wake_worker(state);
         } else {
             self.release_idle_cores(state);
@@ -215,7 +183,7 @@ impl Scheduler {
     fn wait_for_task(&self, state: &mut MutexGuard<State>, worker_index: usize) {
         if self.cores.has_job_threads() {
             self.poll_driver(state, false);
-            if state.count_queued_tasks() > 0 {
+            if state.queues.count_tasks() > 0 {
                 return;
             } else if state.count_regular_workers() > 1 {
                 return self.deactivate_worker(state, worker_index);
@@ -233,40 +201,52 @@ impl Scheduler {
         loop {
             // Neither condition can deactivate the last active worker.
             if state.count_active_workers() > self.get_worker_limit(&state)
-                || (state.is_driver_taken && state.count_queued_tasks() == 0)
+                || (state.is_driver_taken && state.queues.count_tasks() == 0)
             {
                 self.deactivate_worker(&mut state, worker_index);
             }
             let now = Instant::now();
-            if state.count_queued_tasks() > 0 && state.demand.record_backlog(now) {
+            if state.queues.count_tasks() > 0 && state.demand.record_backlog(now) {
                 self.report_load(&mut state);
             }
-            let is_driver_due =
+            let is_batch_due =
                 state.driver_poll_time.is_none_or(|time| now >= time + DRIVER_POLL_INTERVAL);
-            match state.count_queued_tasks() {
-                _ if state.is_driver_taken => {}
-                0 => self.wait_for_task(&mut state, worker_index),
-                _ if is_driver_due => self.poll_driver(&mut state, false),
-                _ => {}
+            if is_batch_due || state.queues.blocking.is_empty() {
+                state.queues.release_finished_tasks();
             }
-            for _ in 0..state.ready_tasks.len() * POLLS_PER_READY_TASK {
-                let Some(task) = state.ready_tasks.pop_front() else { break };
-                self.poll_task(&mut state, worker_index, task);
+            let starts_batch = !state.is_driver_taken && is_batch_due;
+            if !state.is_driver_taken && state.queues.count_tasks() == 0 {
+                self.wait_for_task(&mut state, worker_index);
+            } else if starts_batch {
+                self.poll_driver(&mut state, false);
             }
-            if let Some(task) = state.blocking_tasks.pop_front() {
-                self.poll_task(&mut state, worker_index, task);
+            let is_batch_running = state.is_driver_taken || state.batching_count > 0;
+            if starts_batch || !is_batch_running || state.queues.blocking.is_empty() {
+                self.poll_ready_tasks(&mut state, worker_index);
+            }
+            if let Some(task) = state.queues.blocking.pop_front() {
+                self.poll_task(&mut state, worker_index, task, true);
             }
         }
+    }
+
+    fn poll_ready_tasks(&self, state: &mut MutexGuard<State>, worker_index: usize) {
+        state.batching_count += 1;
+        for _ in 0..state.queues.ready.len() * POLLS_PER_READY_TASK {
+            let Some(task) = state.queues.ready.pop_front() else { break };
+            self.poll_task(state, worker_index, task, false);
+        }
+        state.batching_count -= 1;
     }
 
     /// Wakes the tasks whose sockets or timers are ready. If `may_sleep`, sleeps while no task is queued.
     fn poll_driver(&self, state: &mut MutexGuard<State>, may_sleep: bool) {
         let task_arrival = poll_fn(|context| {
             let mut state = self.state.lock();
-            state.driver_waker = (state.count_queued_tasks() == 0).then(|| context.waker().clone());
+            state.driver_waker = (state.queues.count_tasks() == 0).then(|| context.waker().clone());
             if state.driver_waker.is_some() { Poll::Pending } else { Poll::Ready(()) }
         });
-        let should_sleep = may_sleep && state.count_queued_tasks() == 0;
+        let should_sleep = may_sleep && state.queues.count_tasks() == 0;
         state.is_driver_taken = true;
         MutexGuard::unlocked(state, || match should_sleep {
             true => self.runtime.block_on(task_arrival),
@@ -278,20 +258,27 @@ impl Scheduler {
         state.driver_poll_time = Some(Instant::now());
     }
 
-    fn poll_task(&self, state: &mut MutexGuard<State>, worker_index: usize, task: Runnable) {
+    fn poll_task(
+        &self,
+        state: &mut MutexGuard<State>,
+        worker_index: usize,
+        task: Runnable,
+        may_block: bool,
+    ) {
         state.poll_starts[worker_index] = Some(state.tick);
         state.polling_count += 1;
         self.poll_started.notify_one();
         let busy_count = state.polling_count + usize::from(state.driver_waker.is_some());
-        if state.count_queued_tasks() + busy_count > state.count_active_workers() {
+        if state.queues.count_tasks() + busy_count > state.count_active_workers() {
             self.wake_worker(state);
         }
-        POLL_STATE.set(PollState::Polling);
+        let has_backlog = !state.queues.blocking.is_empty();
+        CURRENT_POLL.set(Some(CurrentPoll { may_block, has_backlog, next_stage: Stage::Ready }));
         MutexGuard::unlocked(state, || {
             self.placements[worker_index].wait().claim_cpu();
             task.run()
         });
-        POLL_STATE.set(PollState::NotPolling);
+        CURRENT_POLL.set(None);
         state.polling_count -= 1;
         state.poll_starts[worker_index] = None;
     }
@@ -313,7 +300,7 @@ impl Scheduler {
                 (stalled_count, stalled_count + paging_count);
             self.report_load(&mut state);
             let has_polled_driver = std::mem::take(&mut state.has_polled_driver);
-            if state.count_queued_tasks() > 0 || !(has_polled_driver || state.is_driver_taken) {
+            if state.queues.count_tasks() > 0 || !(has_polled_driver || state.is_driver_taken) {
                 self.wake_worker(&mut state);
             } else if state.polling_count == 0 && !has_polled_driver {
                 state.demand.set_core_count(0, Instant::now());
@@ -378,11 +365,11 @@ impl Executor {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let scheduler = self.0.clone();
-        let schedule = async_task::WithInfo(move |task, info: async_task::ScheduleInfo| {
-            scheduler.enqueue_task(task, info.woken_while_running)
-        });
-        let future = AssertUnwindSafe(future).catch_unwind().map(Result::ok);
+        let (scheduler, stage) = (self.0.clone(), Arc::new(TaskStage::default()));
+        let tracked_stage = stage.clone();
+        let schedule = move |task| scheduler.enqueue_task(task, stage.get_stage());
+        let future = AssertUnwindSafe(future).catch_unwind();
+        let future = async move { tracked_stage.track_future(pin!(future)).await.ok() };
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task

@@ -5,6 +5,8 @@ use futures::executor::block_on;
 use futures::future::join_all;
 use lockstep_cores::{Job, JobClass, yield_core};
 
+use tokio::sync::Semaphore;
+
 use super::*;
 
 #[test]
@@ -50,6 +52,27 @@ fn ready_tasks_run_before_blocking_tasks_and_cannot_starve_them() {
     let _always_ready_task: Task<Option<()>> = executor.spawn_task(spawn_tasks);
     let names = Vec::from_iter(receiver.iter().take(3));
     assert_eq!(names, ["health check", "first search", "second search"]);
+}
+
+#[test]
+fn responses_wait_for_one_batch_interval_and_not_for_a_whole_backlog() {
+    const SEARCH_COUNT: usize = 40;
+    let executor = Executor::start_workers(CoreScheduler::new(1), 1).unwrap();
+    let (permits, started_count) = (Arc::new(Semaphore::new(2)), Arc::new(AtomicU32::new(0)));
+    let spawn_search = |_| {
+        let (permits, started_count) = (permits.clone(), started_count.clone());
+        executor.spawn_task(async move {
+            let admission = async { (permits.acquire().await, yield_to_io().await) };
+            let permit = wait_for_turn(admission).await;
+            let number = started_count.fetch_add(1, Relaxed) + 1;
+            thread::sleep(DRIVER_POLL_INTERVAL / 4);
+            drop(permit);
+            yield_to_searches().await;
+            started_count.load(Relaxed) - number
+        })
+    };
+    let passing_counts = block_on(join_all((0..SEARCH_COUNT).map(spawn_search)));
+    assert!(passing_counts.iter().all(|count| count.unwrap() <= 4), "{passing_counts:?}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::shards::ShardedRead;
 use crate::Api;
 use crate::admission::{SearchPermit, wait_until_deadline};
 use crate::auth::Access;
+use crate::executor::yield_to_searches;
 use crate::request::body::JSON_CONTENT_TYPE;
 use crate::request::{
     ReadContext, ReadFunction, ReadParser, ReadStep, Request, run_on_version, start_read,
@@ -136,9 +137,10 @@ impl ReadExecutor for HttpRead<'_> {
             Err(error) => Err(error),
         };
         drop(parse_permit);
+        let result = result.and_then(|json| api.search_admission.admit_response(json));
+        yield_to_searches().await;
 
         let mut response = result
-            .and_then(|json| api.search_admission.admit_response(json))
             .map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
         // Meilisearch answers 404 only for a missing index that the path names.
         if response.status() == StatusCode::NOT_FOUND && request.index_uid.is_empty() {

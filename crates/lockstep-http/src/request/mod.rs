@@ -24,6 +24,7 @@ use crate::auth::{Access, Credential};
 use crate::client_socket::ClientSocket;
 use crate::config::MAX_REQUEST_BODY_BYTES;
 use crate::connections::{BusyGuard, ConnectionState};
+use crate::executor::wait_for_turn;
 use crate::parameters::{Query, validate_index_uid};
 use crate::response::{ApiResult, api_error};
 
@@ -155,7 +156,8 @@ impl Request {
         let (credential, connection, work) = (&self.credential, &self.connection, &self.work);
         async move {
             let sender = credential.get_sender();
-            let mut permit = api.search_admission.acquire_permit(sender, has_waited).await?;
+            let mut permit =
+                wait_for_turn(api.search_admission.acquire_permit(sender, has_waited)).await?;
             api.authenticator.check_validity(credential)?;
             if let Some(connection) = connection {
                 permit.cancel_on_disconnect(connection.socket, work);
