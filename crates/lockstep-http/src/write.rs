@@ -1,6 +1,7 @@
 //! Task submission (P1), with validation of document payloads while they stream to the cluster.
 
 pub(crate) mod id_list;
+mod validation;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,12 +9,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
 use lockstep_cluster::{ClientState, TaskRequest, WritePermit};
 use lockstep_ingest::payload::PayloadValidator;
-use lockstep_runtime::Priority;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use schemars::JsonSchema;
@@ -22,6 +23,7 @@ use serde_json::{Value, json};
 use strum::VariantNames;
 use tokio::sync::watch;
 
+use self::validation::{MAX_JOB_CHUNK_COUNT, validate_chunks};
 use crate::Api;
 use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
 use crate::request::Request;
@@ -224,19 +226,49 @@ impl DocumentUpload<'_> {
     async fn read_valid_chunk(&mut self) -> ApiResult<Option<Bytes>> {
         let Some(mut validator) = self.validator.take() else { return Ok(None) };
         let chunk = self.body.read_chunk(self.max_payload_bytes).await?;
-        match chunk.clone() {
+        match &chunk {
             Some(chunk) => {
                 self.validated_bytes += chunk.len();
-                let validate = move || validator.push_chunk(&chunk).map(|()| validator);
-                self.validator = Some(if self.validated_bytes <= MAX_FOREGROUND_VALIDATION_BYTES {
-                    validate()?
-                } else {
-                    self.api.node.runtime().run_blocking(Priority::Bulk, validate).await?
-                });
+                validator.push_chunk(chunk)?;
+                self.validator = Some(validator);
             }
             None => drop(self.document_count.set(validator.finish()?)),
         }
         Ok(chunk)
+    }
+
+    /// Sends the remaining chunks until `sender` is closed. A chunk may be sent before it is validated.
+    async fn send_chunks(mut self, mut sender: mpsc::Sender<Bytes>) -> ApiResult<()> {
+        while self.validated_bytes < MAX_FOREGROUND_VALIDATION_BYTES {
+            let Some(chunk) = self.read_valid_chunk().await? else { return Ok(()) };
+            if sender.send(chunk).await.is_err() {
+                return Ok(());
+            }
+            // Other connections of this worker wait for at most one chunk's validation.
+            tokio::task::yield_now().await;
+        }
+        let Some(validator) = self.validator else { return Ok(()) };
+        let (mut validation_sender, chunks) = mpsc::channel(MAX_JOB_CHUNK_COUNT);
+        let mut validation = pin!(validate_chunks(self.api.node.runtime(), validator, chunks));
+        let send_body = async {
+            while let Some(chunk) = self.body.read_chunk(self.max_payload_bytes).await? {
+                let copy = validation_sender.send(chunk.clone());
+                if copy.await.and(sender.send(chunk).await).is_err() {
+                    return Ok(false);
+                }
+            }
+            ApiResult::Ok(true)
+        };
+        let is_complete = tokio::select! {
+            biased;
+            Err(error) = &mut validation => return Err(error),
+            is_complete = send_body => is_complete?,
+        };
+        if is_complete {
+            drop(validation_sender);
+            let _ = self.document_count.set(validation.await?);
+        }
+        Ok(())
     }
 }
 
@@ -266,7 +298,7 @@ pub(crate) async fn submit_documents(
     {
         first_bytes.extend_from_slice(&chunk);
     }
-    let (mut sender, receiver) = futures::channel::mpsc::channel(2);
+    let (mut sender, receiver) = mpsc::channel(2);
     if document_count.get().is_some() {
         sender.close_channel();
     } else if write.task.idempotency_key.is_none() {
@@ -290,18 +322,9 @@ pub(crate) async fn submit_documents(
         Some(payload),
         build_details
     ));
-    let send_remaining_chunks = async move {
-        while let Some(chunk) = upload.read_valid_chunk().await?
-            && sender.send(chunk).await.is_ok()
-        {
-            // Other connections of this worker wait for at most one chunk's validation.
-            tokio::task::yield_now().await;
-        }
-        Ok(())
-    };
     tokio::select! {
         biased;
-        Err(error) = send_remaining_chunks => Err(error),
+        Err(error) = upload.send_chunks(sender) => Err(error),
         result = &mut submission => result,
     }
 }

@@ -275,6 +275,10 @@ pub(crate) fn read_write_set(
             let documents = DocumentPayload::split(*format, payload.bytes.clone()).ok()?;
             let primary_key =
                 select_primary_key(&index, primary_key.as_deref(), &documents).ok()??;
+            if attribute.is_none() && fixed_version.is_none() {
+                let entries = documents.map_ids(&primary_key, |id| (hash_document_id(id), None));
+                return Some(WriteSet::new(primary_key, entries.ok()?.concat()));
+            }
             let entries = documents.visit_documents(|entries: &mut Vec<_>, _, document| {
                 let row_version =
                     attribute.map(|name| read_version(document, name)).transpose()?.flatten();

@@ -17,9 +17,17 @@ fn validate_in_chunks(
     payload: &[u8],
     chunk_length: usize,
 ) -> Result<u64, ApiError> {
-    let mut validator = PayloadValidator::new(format);
-    payload.chunks(chunk_length).try_for_each(|chunk| validator.push_chunk(chunk))?;
-    validator.finish()
+    let validate = |push_chunk: fn(&mut PayloadValidator, &[u8]) -> Result<(), ApiError>| {
+        let mut validator = PayloadValidator::new(format);
+        payload.chunks(chunk_length).try_for_each(|chunk| push_chunk(&mut validator, chunk))?;
+        validator.finish()
+    };
+    let result = validate(PayloadValidator::push_chunk);
+    assert_eq!(
+        validate(|validator, chunk| validator.split_chunks(&[chunk])?.check_records()),
+        result
+    );
+    result
 }
 
 /// Validates and indexes `payload`, and checks that the validator agrees with the engine for any

@@ -20,6 +20,7 @@ pub use normalize::{Normalizer, SyntaxError, is_json_number};
 pub use number_spelling::{DecimalMark, NumberSpelling, parse_number_spelling};
 pub(crate) use number_spelling::{has_point_currency, parse_spelling_by_digits};
 pub use path::*;
+pub(crate) use primary_key::read_leading_id;
 pub use primary_key::{escape_document_id, extract_document_id};
 pub use primary_key::{
     infer_primary_key, is_valid_document_id, parse_document_id, requires_distinct_ids,

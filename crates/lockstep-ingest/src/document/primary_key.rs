@@ -71,7 +71,7 @@ fn collect_nested_values<'a>(object: &'a str, path: &str, values: &mut Vec<&'a s
 
 /// Handles the common case: a valid id in the first field, whose name needs no escape.
 #[inline]
-fn read_leading_id<'a>(document: &'a str, primary_key: &str) -> Option<&'a str> {
+pub(crate) fn read_leading_id<'a>(document: &'a str, primary_key: &str) -> Option<&'a str> {
     let (bytes, key_end) = (document.as_bytes(), primary_key.len() + 2);
     let is_plain_match =
         |(stored, expected): (&u8, u8)| *stored == expected && is_id_byte(expected);

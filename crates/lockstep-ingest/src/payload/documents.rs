@@ -12,6 +12,7 @@ use super::{
     CsvHeader, CsvRules, FormatSplitter, RecordConverter, Splitter, TextPosition,
     check_payload_limits, decode_utf8,
 };
+use crate::document::{extract_document_id, read_leading_id};
 use lockstep_codec::parallel::{map_in_parallel, split_range, yield_periodically};
 
 /// Documents that one thread converts at a time.
@@ -123,6 +124,37 @@ impl DocumentPayload {
                 None => error,
             },
         )
+    }
+
+    /// Returns the result of `map` for the id of each document of a valid payload.
+    pub fn map_ids<T: Send>(
+        &self,
+        primary_key: &str,
+        map: impl Fn(&str) -> T + Sync,
+    ) -> Result<Vec<Vec<T>>, ApiError> {
+        let quoted_key = format!("\"{primary_key}\"");
+        let key_finder = memchr::memmem::Finder::new(&quoted_key);
+        // Conversion keeps a leading id, unless its key recurs in some spelling.
+        let read_unconverted_id = |position| {
+            let record = self.csv_header.is_none().then(|| self.get_record(position))?;
+            let may_recur =
+                memchr::memchr(b'\\', record).is_some() || key_finder.find(&record[2..]).is_some();
+            read_leading_id(decode_utf8(record).ok().filter(|_| !may_recur)?, primary_key)
+        };
+        map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), |positions| {
+            let converter = &mut RecordConverter::default();
+            let map_id = |position: u32| {
+                yield_periodically(position as usize);
+                self.prefetch_record(position + PREFETCH_DISTANCE);
+                Ok(map(match read_unconverted_id(position) {
+                    Some(id) => id,
+                    None => {
+                        extract_document_id(self.read_document(position, converter)?, primary_key)?
+                    }
+                }))
+            };
+            positions.map(map_id).collect()
+        })
     }
 
     /// Like `visit_documents`, and retains the converted documents for later reads.
@@ -244,6 +276,23 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[test]
+    fn ids_equal_those_of_the_converted_documents() {
+        let members =
+            [r#""id":1"#, r#""id":"a""#, r#" "id" : 2"#, r#""\u0069d":3"#, r#""a":{"id":4}"#];
+        let triples =
+            (0..125).map(|index| [index % 5, index / 5 % 5, index / 25].map(|it| members[it]));
+        let records = triples.flat_map(|triple| [1, 2, 3].map(|count| triple[..count].join(",")));
+        for record in records {
+            let bytes = Arc::new(format!("{{{record}}}"));
+            let payload = DocumentPayload::split(DocumentFormat::Json, bytes).unwrap();
+            let converter = &mut RecordConverter::default();
+            let expected = extract_document_id(payload.read_document(0, converter).unwrap(), "id");
+            let actual = payload.map_ids("id", str::to_owned).map(|ids| ids.concat().concat());
+            assert_eq!(actual.as_deref().ok(), expected.ok(), "{record}");
+        }
+    }
 
     #[test]
     fn false_record_boundaries_do_not_change_the_split() {

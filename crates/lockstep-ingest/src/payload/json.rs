@@ -59,9 +59,7 @@ impl JsonSplitter {
 fn measure_object(input: &[u8]) -> Option<usize> {
     // Without nested objects or escapes, a brace is outside strings after an even quote count.
     let first_match = memchr::memchr3(b'}', b'{', b'\\', &input[1..])? + 1;
-    let has_odd_quote_count =
-        input[..first_match].iter().fold(0_u8, |parity, &byte| parity ^ u8::from(byte == b'"'))
-            == 1;
+    let has_odd_quote_count = memchr::memchr_iter(b'"', &input[..first_match]).count() % 2 == 1;
     if input[first_match] == b'}' && !has_odd_quote_count {
         return Some(first_match + 1);
     }

@@ -1,5 +1,8 @@
 //! Validation of a payload while it is uploaded.
 
+use std::ops::Range;
+
+use lockstep_codec::parallel::yield_periodically;
 use lockstep_types::{ApiError, DocumentFormat};
 
 use super::{
@@ -25,6 +28,28 @@ pub struct PayloadValidator {
     document_count: u64,
 }
 
+/// Complete JSON records whose content is yet to be checked.
+pub struct UncheckedRecords {
+    format: DocumentFormat,
+    bytes: Vec<u8>,
+    position: TextPosition,
+    records: Vec<Range<usize>>,
+}
+
+impl UncheckedRecords {
+    pub fn check_records(self) -> Result<(), ApiError> {
+        let mut converter = RecordConverter::default();
+        converter.set_format(self.format);
+        for (index, record) in self.records.into_iter().enumerate() {
+            yield_periodically(index);
+            converter
+                .convert_record(&self.bytes, record, None)
+                .map_err(|error| self.position.describe_error(self.format, &self.bytes, error))?;
+        }
+        Ok(())
+    }
+}
+
 impl PayloadValidator {
     pub fn new(format: DocumentFormat) -> Self {
         Self::with_context(format, WriteContext::default())
@@ -46,13 +71,54 @@ impl PayloadValidator {
 
     /// Accepts the next bytes of the payload. A chunk may end anywhere.
     pub fn push_chunk(&mut self, chunk: &[u8]) -> Result<(), ApiError> {
-        self.input_bytes += chunk.len() as u64;
-        check_payload_limits(self.input_bytes, 0)?;
-        self.pending.extend_from_slice(chunk);
-        if self.pending.len() < self.rescan_threshold_bytes {
-            return Ok(());
+        if self.append_chunks(&[chunk])? { self.validate_pending(false) } else { Ok(()) }
+    }
+
+    /// Like [`Self::push_chunk`], but leaves most of the work on JSON to the result, which another
+    /// thread can check. Its error precedes those of later calls.
+    pub fn split_chunks(
+        &mut self,
+        chunks: &[impl AsRef<[u8]>],
+    ) -> Result<UncheckedRecords, ApiError> {
+        let (format, position) = (self.format, self.pending_position);
+        let mut result =
+            UncheckedRecords { format, bytes: Vec::new(), position, records: Vec::new() };
+        if !self.append_chunks(chunks)? {
+            return Ok(result);
+        } else if format.is_csv() {
+            return self.validate_pending(false).map(|()| result);
         }
-        self.validate_pending(false)
+        let (bytes, mut offset) = (std::mem::take(&mut self.pending), 0);
+        // Canonical JSON is no longer than its input, whose size is checked.
+        let mut split_records = || {
+            while let Some(record) = (self.splitter.find_record(&bytes, &mut offset, false))
+                .map_err(|error| position.describe_error(format, &bytes, error))?
+            {
+                result.records.push(record);
+                self.document_count += 1;
+                check_payload_limits(0, self.document_count)?;
+            }
+            Ok(())
+        };
+        let split_result = split_records();
+        result.bytes = bytes;
+        if let Err(error) = split_result {
+            return result.check_records().and(Err(error));
+        }
+        self.pending_position = position.advance_over(&result.bytes[..offset]);
+        self.pending = result.bytes[offset..].to_vec();
+        self.rescan_threshold_bytes = self.pending.len() * 2;
+        Ok(result)
+    }
+
+    /// Returns whether the pending bytes are due to be scanned.
+    fn append_chunks(&mut self, chunks: &[impl AsRef<[u8]>]) -> Result<bool, ApiError> {
+        let size_bytes: usize = chunks.iter().map(|chunk| chunk.as_ref().len()).sum();
+        self.input_bytes += size_bytes as u64;
+        check_payload_limits(self.input_bytes, 0)?;
+        self.pending.reserve(size_bytes);
+        chunks.iter().for_each(|chunk| self.pending.extend_from_slice(chunk.as_ref()));
+        Ok(self.pending.len() >= self.rescan_threshold_bytes)
     }
 
     /// Ends the payload and returns its document count.
@@ -77,6 +143,7 @@ impl PayloadValidator {
                 .converter
                 .convert_record(bytes, record, self.splitter.get_csv_header())
                 .map_err(describe_error)?;
+            yield_periodically(self.document_count as usize);
             self.json_bytes += document.len() as u64;
             self.document_count += 1;
             check_payload_limits(self.json_bytes, self.document_count)?;
