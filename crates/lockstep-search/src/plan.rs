@@ -174,11 +174,11 @@ impl<'a> QueryPlan<'a, '_> {
         } else if !self.text.has_terms() {
             return self.rank_listing(range);
         }
-        // Only ranking tells whether a document reaches the threshold.
-        let count = if needs_matches { self.index.document_count() as usize } else { range.end };
         if needs_matches {
             self.work.charge_units(WorkScale::new(self.index).get_distinct_units())?;
-            self.charge_sort_keys(count.saturating_sub(range.end))?;
+            self.charge_sort_keys(
+                (self.index.document_count() as usize).saturating_sub(range.end),
+            )?;
         }
         let filters = self.request.filter.as_ref().map(|filter| {
             let segments = self.index.segments().iter();
@@ -186,17 +186,11 @@ impl<'a> QueryPlan<'a, '_> {
                 segments.map(|it| filter.bind_cancelable(it, self.work).evaluate_selective()),
             )
         });
-        let ranking = self.text.rank_documents(
-            self.request,
-            filters.as_deref(),
-            count,
-            self.max_total_hits,
-        )?;
-        let mut documents =
-            vec![Bitmap::new(); if needs_matches { self.index.segments().len() } else { 0 }];
-        if needs_matches {
-            ranking.hits.iter().for_each(|hit| documents[hit.segment].add(hit.ordinal));
-        }
+        let (filters, max_total_hits) = (filters.as_deref(), self.max_total_hits);
+        // Only scoring tells whether a document reaches the threshold.
+        let documents = needs_matches.then(|| self.text.select_acceptable(self.request, filters));
+        let documents = documents.transpose()?.unwrap_or_default();
+        let ranking = self.text.rank_documents(self.request, filters, range.end, max_total_hits)?;
         let matches = self.index.segments().iter().zip(documents);
         Ok(QueryResult {
             total_hits: ranking.total_hits,

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
+use croaring::Bitmap;
 use lockstep_index::IndexView;
 use lockstep_index::columns::TextMatches;
 use lockstep_index::filter::SplitFilter;
@@ -75,12 +76,33 @@ impl<'a> SharedText<'a> {
         max_total_hits: usize,
     ) -> Result<Ranking<'a>, ApiError> {
         self.search.rank(&PageRequest {
-            filters,
-            element_filter: request.filter.as_ref().filter(|it| it.has_element_condition()),
-            sort: &request.sort,
-            score_threshold: request.score_threshold,
             hit_count,
             max_total_hits,
+            ..create_page(request, filters)
         })
+    }
+
+    /// Returns for each segment the matches among `filters` that reach the threshold of `request`.
+    pub fn select_acceptable(
+        &self,
+        request: &SearchRequest,
+        filters: Option<&[SplitFilter<'_>]>,
+    ) -> Result<Vec<Bitmap>, ApiError> {
+        self.search.select_acceptable(&create_page(request, filters))
+    }
+}
+
+/// The page has no hits and no total.
+fn create_page<'a>(
+    request: &'a SearchRequest,
+    filters: Option<&'a [SplitFilter<'a>]>,
+) -> PageRequest<'a> {
+    PageRequest {
+        filters,
+        element_filter: request.filter.as_ref().filter(|it| it.has_element_condition()),
+        sort: &request.sort,
+        score_threshold: request.score_threshold,
+        hit_count: 0,
+        max_total_hits: 0,
     }
 }

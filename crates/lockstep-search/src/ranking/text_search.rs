@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use croaring::Bitmap;
 use itertools::Itertools;
 use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, Language, is_title_attribute};
 use lockstep_index::columns::{TextMatches, select_top_documents};
@@ -157,17 +158,42 @@ impl<'a> TextSearch<'a> {
         Rc::new(SegmentText::new(self.list.clone(), number, id))
     }
 
+    fn create_score_model(&self, page: &PageRequest<'_>) -> ScoreModel<'a> {
+        let (settings, MatchSet { query, category_terms, .. }) =
+            (self.index.settings(), &self.list.matches);
+        let rules = RuleSet::new(settings, page, self.excluded, query.term_count > 0);
+        ScoreModel { settings, query: query.clone(), category_terms: *category_terms, rules }
+    }
+
+    /// Returns for each segment the matches that pass the filters and the score threshold of `page`.
+    pub fn select_acceptable(&self, page: &PageRequest<'_>) -> Result<Vec<Bitmap>, ApiError> {
+        let scores = self.create_score_model(page);
+        let is_acceptable =
+            |cost| page.score_threshold.is_none_or(|it| scores.get_score(cost) >= it);
+        let mut collector =
+            Collector::for_selection(&scores.rules, self.index.segments(), &is_acceptable);
+        let hit_count = self.index.document_count() as usize;
+        let page = PageRequest { hit_count, max_total_hits: 0, ..*page };
+        self.collect_documents(&page, &scores.rules, &mut collector)?;
+        Ok(collector.into_selections())
+    }
+
+    /// Returns the number of matches, which is exact up to `page.max_total_hits`.
+    fn collect_documents(
+        &self,
+        page: &PageRequest<'_>,
+        rules: &RuleSet,
+        collector: &mut Collector<'a, '_>,
+    ) -> Result<usize, WorkError> {
+        with_scratch(|scratch| match self.list.matches.query.term_count {
+            0 => Ok(self.collect_all_documents(page, collector, scratch)),
+            _ => self.collect_matches(page, rules, collector, scratch),
+        })
+    }
+
     /// Returns the first hits and the total.
     pub fn rank(&self, page: &PageRequest<'_>) -> Result<Ranking<'a>, ApiError> {
-        let settings = self.index.settings();
-        let rules =
-            RuleSet::new(settings, page, self.excluded, self.list.matches.query.term_count > 0);
-        let scores = ScoreModel {
-            settings,
-            query: self.list.matches.query.clone(),
-            category_terms: self.list.matches.category_terms,
-            rules,
-        };
+        let scores = self.create_score_model(page);
         let is_acceptable = |cost: Cost| {
             page.score_threshold.is_none_or(|threshold| scores.get_score(cost) >= threshold)
         };
@@ -181,10 +207,7 @@ impl<'a> TextSearch<'a> {
             None => *page,
         };
         let mut collector = Collector::new(&scores.rules, ranked_page.hit_count, &is_acceptable);
-        let match_count = with_scratch(|scratch| match self.list.matches.query.term_count {
-            0 => Ok(self.collect_all_documents(&ranked_page, &mut collector, scratch)),
-            _ => self.collect_matches(&ranked_page, &scores.rules, &mut collector, scratch),
-        })?;
+        let match_count = self.collect_documents(&ranked_page, &scores.rules, &mut collector)?;
         let mut hits = collector.into_hits();
         let total_hits = page.score_threshold.map_or(match_count, |_| hits.len());
         hits.truncate(page.hit_count);

@@ -2,12 +2,17 @@
 
 use std::collections::BinaryHeap;
 
+use croaring::Bitmap;
 use foldhash::HashSet;
 use lockstep_index::SegmentView;
 use lockstep_index::columns::{FieldView, SortBound, SortDirection, SortKey};
+use lockstep_index::text::DocumentSetBuilder;
 
 use crate::ranking::RankedHit;
 use crate::ranking::score::rules::{Cost, NO_MATCH, RuleSet};
+
+/// The capacity of a collector without hits, which only decides how many matches are scored at a time.
+const SELECTION_BATCH_LENGTH: usize = 4096;
 
 pub(crate) struct Collector<'a, 'r> {
     rules: &'r RuleSet,
@@ -16,6 +21,10 @@ pub(crate) struct Collector<'a, 'r> {
     /// Whether a cost reaches `rankingScoreThreshold`. True up to some cost and false beyond it.
     is_acceptable: &'r dyn Fn(Cost) -> bool,
     least_rejected_cost: Cost,
+    /// Every smaller cost is acceptable.
+    least_untested_cost: Cost,
+    /// If present, it gets every acceptable document by segment, and `hits` none.
+    selections: Option<Vec<DocumentSetBuilder>>,
     /// The segment and the ordinal of each accepted document. A later scan may offer it again.
     accepted: HashSet<(usize, u32)>,
     /// Holds the sort keys of a candidate until it is accepted.
@@ -60,8 +69,24 @@ impl<'a, 'r> Collector<'a, 'r> {
             hits,
             is_acceptable,
             least_rejected_cost: NO_MATCH,
+            least_untested_cost: 0,
+            selections: None,
             accepted: HashSet::with_capacity_and_hasher(capacity.min(64) * 2, Default::default()),
             sort_keys: Vec::new(),
+        }
+    }
+
+    /// A collector of all acceptable documents of `segments`, for [`Self::into_selections`].
+    pub fn for_selection(
+        rules: &'r RuleSet,
+        segments: &[SegmentView],
+        is_acceptable: &'r dyn Fn(Cost) -> bool,
+    ) -> Self {
+        let counts = segments.iter().map(SegmentView::document_count);
+        let selections = counts.map(|count| DocumentSetBuilder::new(count, count.into())).collect();
+        Self {
+            selections: Some(selections),
+            ..Self::new(rules, SELECTION_BATCH_LENGTH, is_acceptable)
         }
     }
 
@@ -127,7 +152,11 @@ impl<'a, 'r> Collector<'a, 'r> {
 
     /// Offers pairs of a cost and an ordinal, the cheapest first, so that few others enter the heap.
     pub fn offer_documents(&mut self, segment: &SortedSegment<'a>, documents: &mut [(Cost, u32)]) {
-        if documents.len() > self.capacity {
+        if self.selections.is_some() {
+            return documents
+                .iter()
+                .for_each(|&(cost, it)| _ = self.offer_document(segment, it, cost));
+        } else if documents.len() > self.capacity {
             documents.select_nth_unstable(self.capacity);
         }
         // These loads are independent, so their cache misses overlap.
@@ -150,9 +179,16 @@ impl<'a, 'r> Collector<'a, 'r> {
         ordinal: u32,
         cost: Cost,
     ) -> bool {
-        if !(self.is_acceptable)(cost) {
-            self.least_rejected_cost = self.least_rejected_cost.min(cost);
-            return false;
+        if cost >= self.least_untested_cost {
+            if cost >= self.least_rejected_cost || !(self.is_acceptable)(cost) {
+                self.least_rejected_cost = self.least_rejected_cost.min(cost);
+                return false;
+            }
+            self.least_untested_cost = cost + 1;
+        }
+        if let Some(selections) = &mut self.selections {
+            selections[segment.index].add_ordinals(&[ordinal]);
+            return true;
         }
         let mut sort_keys = std::mem::take(&mut self.sort_keys);
         sort_keys.clear();
@@ -180,6 +216,10 @@ impl<'a, 'r> Collector<'a, 'r> {
         }
         self.sort_keys = hit.sort_keys;
         is_accepted
+    }
+
+    pub fn into_selections(self) -> Vec<Bitmap> {
+        self.selections.into_iter().flatten().map(DocumentSetBuilder::finish).collect()
     }
 
     pub fn into_hits(self) -> Vec<RankedHit<'a>> {
