@@ -51,7 +51,7 @@ impl LaneLayout {
 
 /// A bit for each lane of a segment.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct LaneSet(u16);
+pub(crate) struct LaneSet(u32);
 
 impl LaneSet {
     /// Adds the lane of `path`, if it has one.

@@ -47,8 +47,8 @@ pub(super) use self::summary::{
 pub(super) use self::updates::RowChanges;
 
 /// The words of a row are stored apart, so that a search reads only those that it needs.
-const MAX_WORD_COUNT: usize = 3;
-const MAX_LANE_COUNT: usize = 16;
+const MAX_WORD_COUNT: usize = 4;
+const MAX_LANE_COUNT: usize = 24;
 /// An update copies the changed rows of each page that it touches.
 const PAGE_LENGTH: usize = 2048;
 
