@@ -44,6 +44,8 @@ pub struct HttpConfig {
     /// Accepted beside `master_key` during a rotation, with the key values that derive from it.
     pub previous_master_key: Option<String>,
     pub memory_budget: MemoryBudget,
+    /// The part of `memory_budget` that cached responses may take. `None` is the default share.
+    pub result_cache_bytes: Option<u64>,
     pub tls: Option<TlsFiles>,
     /// Limit of a document payload after decompression.
     pub max_payload_bytes: u64,
@@ -66,6 +68,7 @@ impl Default for HttpConfig {
             master_key: None,
             previous_master_key: None,
             memory_budget: MemoryBudget::default(),
+            result_cache_bytes: None,
             tls: None,
             max_payload_bytes: 1 << 30,
             max_concurrent_uploads: 64,

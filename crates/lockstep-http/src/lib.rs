@@ -31,6 +31,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_cluster::Node;
 use lockstep_index::Engine;
+use lockstep_search::ResultCache;
 use tokio::runtime::Handle;
 
 pub use config::{HttpConfig, TlsFiles};
@@ -52,6 +53,7 @@ pub struct Api {
     connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
     search_log: search_log::SearchLog,
+    result_cache: ResultCache,
     is_shutting_down: AtomicBool,
 }
 
@@ -76,6 +78,7 @@ impl Api {
             connections: Default::default(),
             metrics: metrics::Metrics::new(),
             search_log: search_log::SearchLog::new(config.slow_search_threshold),
+            result_cache: ResultCache::new(&config.memory_budget, config.result_cache_bytes),
             is_shutting_down: AtomicBool::new(false),
             config,
             node,

@@ -29,7 +29,7 @@ mod update;
 mod version;
 mod versioning;
 
-pub use cache::set_cache_budget;
+pub use cache::{get_cache_generation, set_cache_budget};
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
 pub use local_shards::LocalShards;

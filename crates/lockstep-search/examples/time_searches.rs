@@ -15,7 +15,6 @@ use harness::TestEngine;
 use lockstep_bench::workload::{
     Catalog, Change, Mix, PRICE_INDEX_UID, Random, Revision, Schema, encode_id,
 };
-use lockstep_index::Version;
 use lockstep_search::*;
 use lockstep_types::{
     ApiError, IndexEngine, IndexOperation, MemoryBudget, WorkContext, WriteMethod,
@@ -75,6 +74,9 @@ struct Options {
     /// catalog five times as large.
     #[arg(long, default_value_t = MemoryBudget::DEFAULT_LIMIT_BYTES >> 20)]
     memory_megabytes: u64,
+    /// The capacity of the result cache.
+    #[arg(long, default_value_t = 0)]
+    result_cache_megabytes: u64,
     /// Times a deletion by each of these filters instead. The data directory keeps its documents.
     #[arg(long)]
     delete: Vec<String>,
@@ -223,27 +225,20 @@ fn generate_worst_case(catalog: &Catalog, size: u64, number: u64) -> (&'static s
     }
 }
 
-fn execute_request(
-    version: &Version,
-    uid: &str,
-    kind: &str,
-    body: &[u8],
-    output: &mut Vec<u8>,
-) -> Result<(), ApiError> {
-    let work = &WorkContext::default();
-    match kind {
+fn parse_request(uid: &str, kind: &str, body: &[u8]) -> Result<ReadRequest, ApiError> {
+    let index_uid = uid.to_owned();
+    Ok(match kind {
         _ if body.starts_with(br#"{"queries""#) => {
-            execute_multi_search(version, &MultiSearchRequest::from_json(body)?, work, output)
-                .map(drop)
+            ReadRequest::MultiSearch(MultiSearchRequest::from_json(body)?)
         }
         "fetch-deep" | "fetch-sorted" => {
-            fetch_documents(version, uid, &FetchRequest::from_json(body)?, work, output)
+            ReadRequest::Fetch { index_uid, request: FetchRequest::from_json(body)? }
         }
         "facet-search" | "facet-search-q" => {
-            execute_facet_search(version, uid, &FacetSearchRequest::from_json(body)?, work, output)
+            ReadRequest::FacetSearch { index_uid, request: FacetSearchRequest::from_json(body)? }
         }
-        _ => execute_search(version, uid, &SearchRequest::from_json(body)?, work, output).map(drop),
-    }
+        _ => ReadRequest::Search { index_uid, request: SearchRequest::from_json(body)? },
+    })
 }
 
 /// Samples an index in proportion to its size. A tenant token's filter becomes the request's.
@@ -373,6 +368,8 @@ fn main() {
         .take(warmup_count + options.searches)
         .map(|(index, kind, body)| (Catalog::get_index_uid(index), kind, body.to_string()))
         .collect();
+    let cache_bytes = Some(options.result_cache_megabytes << 20);
+    let cache = ResultCache::new(&MemoryBudget::default(), cache_bytes);
     let (mut output, mut response_hasher) = (Vec::new(), DefaultHasher::new());
     let mut samples: Vec<_> = (requests.iter().enumerate())
         .map(|(position, (uid, kind, body))| {
@@ -383,7 +380,9 @@ fn main() {
             }
             output.clear();
             let start_time = get_thread_cpu_time();
-            execute_request(&version, uid, kind, body.as_bytes(), &mut output).unwrap();
+            let request = parse_request(uid, kind, body.as_bytes()).unwrap();
+            cache.execute_read(&request, &version, &WorkContext::default(), &mut output).unwrap();
+            drop(request);
             let duration = get_thread_cpu_time() - start_time;
             for piece in str::from_utf8(&output).unwrap().split(r#""processingTimeMs":"#) {
                 response_hasher.write(piece.trim_start_matches(char::is_numeric).as_bytes());
@@ -408,6 +407,7 @@ fn main() {
             [50, 99, 100].map(|percent| micros[(count - 1) * percent / 100]);
         println!("{kind:16}{count:8}{mean:10.1}{median:10.1}{p99:10.1}{maximum:10.1}");
     }
+    println!("{} result cache hits in {} requests", cache.get_hit_count(), requests.len());
     println!("response checksum: {:016x}", response_hasher.finish());
     for (duration, _, body) in samples.iter().rev().take(options.slowest) {
         println!("{duration:10.1?} {body:.600}");

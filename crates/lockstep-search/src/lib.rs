@@ -28,6 +28,7 @@ mod ranking;
 mod read_request;
 mod request;
 mod response_size;
+mod result_cache;
 mod sample;
 mod search;
 mod text;
@@ -48,5 +49,6 @@ pub use request::{
     Restrictions, SearchRequest,
 };
 pub use response_size::{MAX_RESPONSE_BYTES, limit_rendering_memory};
+pub use result_cache::ResultCache;
 pub use sample::run_sampled_queries;
 pub use search::execute_search;

@@ -45,13 +45,23 @@ pub(crate) fn write_multi_search<'a>(
             write_federation(executor, version, (queries, &request.queries), federation, output)?;
         return Ok(vec![summary; request.queries.len()]);
     }
+    write_results(request, output, |position, output| {
+        write_search(executor, queries.get_query(position)?, output)
+    })
+}
+
+/// Writes the response of a `request` without a federation. `write_result` appends that of one query.
+pub(crate) fn write_results(
+    request: &MultiSearchRequest,
+    output: &mut Vec<u8>,
+    mut write_result: impl FnMut(usize, &mut Vec<u8>) -> Result<SearchSummary, ApiError>,
+) -> Result<Vec<SearchSummary>, ApiError> {
     let mut summaries = Vec::with_capacity(request.queries.len());
     output.extend_from_slice(br#"{"results":["#);
     for (position, query) in request.queries.iter().enumerate() {
         write_separator(output);
-        let summary = (queries.get_query(position))
-            .and_then(|query| write_search(executor, query, output))
-            .map_err(|error| add_query_context(error, position))?;
+        let summary =
+            write_result(position, output).map_err(|error| add_query_context(error, position))?;
         summaries.push(summary);
         // Reopens the object.
         output.pop();

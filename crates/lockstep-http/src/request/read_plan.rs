@@ -88,7 +88,8 @@ pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiRes
         ReadStep::ReadDocuments(request, finish) if request.is_local(context.version) => {
             let (start_time, mut json) =
                 (Instant::now(), Vec::with_capacity(INITIAL_RESPONSE_BYTES));
-            let summaries = request.execute(context.version, &context.request.work, &mut json)?;
+            let (cache, work) = (&context.api.result_cache, &context.request.work);
+            let summaries = cache.execute_read(&request, context.version, work, &mut json)?;
             finish(context, &request, ReadOutput { json, summaries, start_time })
                 .map(ReadStep::Finished)
         }

@@ -51,6 +51,8 @@ fn register_http_metrics(registry: &mut Registry, api: &Api) {
     let budget = &api.config.memory_budget;
     registry.register("memory_budget_bytes", "The memory budget", ConstGauge::new(budget.limit_bytes() as i64));
     registry.register("memory_reserved_bytes", "Its reserved part", ConstGauge::new(budget.get_reserved_bytes() as i64));
+    registry.register("result_cache_hits", "Requests answered from the result cache", ConstCounter::new(api.result_cache.get_hit_count()));
+    registry.register("result_cache_bytes", "Size of the result cache", ConstGauge::new(api.result_cache.get_size_bytes() as i64));
     let writes = api.node.write_admission().get_status();
     registry.register("pending_writes", "Small writes that await their response", ConstGauge::new(writes.pending_count as i64));
     registry.register("pending_write_limit", "Their limit under overload, or 0", ConstGauge::new(writes.limit.unwrap_or(0) as i64));

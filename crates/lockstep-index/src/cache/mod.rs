@@ -44,8 +44,8 @@ pub(crate) fn evict_all_entries() {
     PROCESS_POOL.evict_all_entries();
 }
 
-/// Rises whenever [`evict_all_entries`] starts. A cache outside the pool has it in its keys.
-pub(crate) fn get_generation() -> u32 {
+/// Rises whenever a scrub discards the caches. A cache outside their pool has it in its keys.
+pub fn get_cache_generation() -> u32 {
     PROCESS_POOL.get_generation()
 }
 

@@ -23,6 +23,7 @@ mod query_limits;
 mod query_rules;
 mod relevance_cases;
 mod request_cost;
+mod result_cache;
 mod samples;
 mod sharded;
 mod text_cases;

@@ -12,7 +12,7 @@ use lockstep_types::{ApiError, WorkContext, WorkError};
 /// The response without its processing times, and the total of each query.
 pub type Outcome = Result<(String, Vec<usize>), ApiError>;
 
-fn create_outcome(
+pub fn create_outcome(
     output: Vec<u8>,
     summaries: &[lockstep_search::SearchSummary],
 ) -> (String, Vec<usize>) {

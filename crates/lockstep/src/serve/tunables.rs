@@ -84,6 +84,8 @@ macro_rules! define_tunables {
 define_tunables! {
     memory_budget_bytes(16777216) => memory_budget_bytes:
         "Heap for uploads, indexing, merges, responses and caches; 3 GiB, or half of a lower cgroup limit";
+    result_cache_bytes(0) => http.result_cache_bytes:
+        "Heap for the responses of repeated searches, or 0 for none; 1/64 of the memory budget";
     max_payload_bytes(1) => http.max_payload_bytes:
         "Largest document payload, after decompression";
     max_concurrent_uploads(1) => http.max_concurrent_uploads:

@@ -26,6 +26,7 @@ mod limits;
 mod openapi;
 mod price_lists;
 mod reads;
+mod result_cache;
 mod support;
 mod tasks;
 mod tenant_tokens;

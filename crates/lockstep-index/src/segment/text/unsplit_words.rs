@@ -21,7 +21,7 @@ pub struct WordHash(u64);
 impl WordHash {
     pub fn new(word: &str) -> Self {
         static HASHER: LazyLock<std::hash::RandomState> = LazyLock::new(Default::default);
-        Self(HASHER.hash_one((crate::cache::get_generation(), word)).max(1))
+        Self(HASHER.hash_one((crate::cache::get_cache_generation(), word)).max(1))
     }
 }
 
