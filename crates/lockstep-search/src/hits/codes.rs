@@ -2,34 +2,82 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use lockstep_index::analysis::{
     AttributeRole, CODE_END, CodePattern, Namespace, TokenList, canonicalize_code,
     is_code_character, visit_codes,
 };
+use smallvec::SmallVec;
 
 use super::text_match::{TextMatch, measure_prefix};
-use crate::query::{Alternative, Pattern, TermMask};
+use crate::query::{Alternative, Pattern, Scope, TermMask};
 
-pub(super) struct CodeMatcher<'a> {
-    pub codes: Vec<&'a Alternative>,
-    /// The index has the default separators.
-    pub is_text_plain: bool,
+/// The lowercase letters and the digits other than zero of a code. Every spelling has them in this order.
+type Skeleton = SmallVec<[u8; 32]>;
+
+/// Returns `None` if `text` has an escape, markup or a character that is not ASCII, which may be any letter.
+#[inline]
+fn create_skeleton(text: &str) -> Option<Skeleton> {
+    let mut skeleton = Skeleton::new();
+    for byte in text.bytes() {
+        match byte {
+            b'1'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' => skeleton.push(byte | 0x20),
+            b'\\' | b'<' | b'&' | 0x80.. => return None,
+            _ => {}
+        }
+    }
+    Some(skeleton)
 }
 
-impl CodeMatcher<'_> {
+pub(super) struct CodeMatcher<'a> {
+    codes: Vec<&'a Alternative>,
+    /// The distinct skeletons of `codes`. That of a code that is not ASCII is empty.
+    skeletons: Vec<(Scope, Skeleton)>,
+    /// The index has the default separators.
+    is_text_plain: bool,
+}
+
+impl<'a> CodeMatcher<'a> {
+    pub fn new(codes: Vec<&'a Alternative>, is_text_plain: bool) -> Self {
+        let skeletons = codes.iter().filter_map(|code| {
+            let Pattern::Term { text, .. } = &code.pattern else { return None };
+            let text = text.split(CODE_END).next().unwrap_or_default();
+            Some((code.scope, create_skeleton(text).unwrap_or_default()))
+        });
+        Self { skeletons: skeletons.dedup().collect(), codes, is_text_plain }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.codes.is_empty()
+    }
+
+    #[inline]
+    pub fn applies_to(&self, role: AttributeRole) -> bool {
+        self.skeletons.iter().any(|(scope, _)| scope.contains(role))
+    }
+
     /// Outside part number attributes, a code matches only from the start of a value.
+    #[inline]
     pub fn may_match(&self, role: AttributeRole, text: &str) -> bool {
-        let first = text.bytes().find(|&byte| byte != b'0').filter(u8::is_ascii_alphanumeric);
-        let first = first.filter(|_| self.is_text_plain && !role.is_part_number);
-        let may_start = |key: &str| {
-            let key_first = key.bytes().find(|&byte| byte != b'0');
-            first
-                .zip(key_first)
-                .is_none_or(|(first, key_first)| first.to_ascii_lowercase() == key_first)
-        };
-        self.codes.iter().any(|code| {
-            code.scope.contains(role)
-                && matches!(&code.pattern, Pattern::Term { text: key, .. } if may_start(key))
+        self.applies_to(role) && (!self.is_text_plain || self.has_skeleton(role, text))
+    }
+
+    fn has_skeleton(&self, role: AttributeRole, text: &str) -> bool {
+        let mut skeletons = self.skeletons.iter().filter(|(scope, _)| scope.contains(role));
+        // Most values differ from every code in their first byte.
+        if let Some(first) = text.bytes().find(|&byte| byte != b'0')
+            && first.is_ascii_alphanumeric()
+            && !role.is_part_number
+            && skeletons.clone().all(|(_, code)| code.first().is_some_and(|&it| it != first | 0x20))
+        {
+            return false;
+        }
+        let Some(value) = create_skeleton(text) else { return true };
+        let start_count = if role.is_part_number { value.len() } else { 1 };
+        skeletons.any(|(_, code)| {
+            let Some(first) = code.first() else { return true };
+            let mut starts = value.iter().take(start_count).positions(|byte| byte == first);
+            starts.any(|start| value[start..].starts_with(code))
         })
     }
 
@@ -45,10 +93,11 @@ impl CodeMatcher<'_> {
         }
         let mut best: Option<(TermMask, usize, usize)> = None;
         visit_codes(tokens, role.is_part_number, buffer, |code, start| {
+            let canonical = (start == 0).then(|| canonicalize_code(code));
             for Alternative { pattern, scope, coverage, .. } in &self.codes {
                 if scope.contains(role)
                     && best.is_none_or(|it| it.0.count_ones() < coverage.terms.count_ones())
-                    && let Some(length) = match_code(pattern, code, start == 0)
+                    && let Some(length) = match_code(pattern, code, canonical.as_deref())
                 {
                     best = Some((coverage.terms, start, start + length));
                 }
@@ -60,16 +109,15 @@ impl CodeMatcher<'_> {
     }
 }
 
-/// Returns how many bytes of `code` match `pattern`. `code` is of a whole value, or else a suffix.
-fn match_code(pattern: &Pattern, code: &str, is_whole: bool) -> Option<usize> {
+/// Returns how many bytes of `code` match `pattern`. `code` is that of a whole value, which has the
+/// `canonical` form, or else a suffix.
+fn match_code(pattern: &Pattern, code: &str, canonical: Option<&str>) -> Option<usize> {
     match pattern {
         Pattern::Term { namespace, text, is_prefix }
-            if is_whole == (*namespace == Namespace::Codes) =>
+            if canonical.is_some() == (*namespace == Namespace::Codes) =>
         {
-            match text.split_once(CODE_END) {
-                Some((canonical, _)) => {
-                    (canonicalize_code(code) == canonical).then_some(code.len())
-                }
+            match text.bytes().position(|byte| byte == CODE_END as u8) {
+                Some(end) => (canonical == Some(&text[..end])).then_some(code.len()),
                 None => {
                     CodePattern { code: text.as_bytes(), is_prefix: *is_prefix }.match_code(code)
                 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lockstep_codec::encoding::find_json_string_delimiter;
 use lockstep_index::{IndexView, is_path_within, unescape_string};
 use serde::Serialize;
 
@@ -18,6 +19,8 @@ const DEFAULT_CROP_LENGTH: usize = 10;
 pub(super) struct FormatRule {
     highlighted: Coverage,
     crop_length: Option<usize>,
+    /// Whether nothing in the value is cropped or excluded.
+    is_whole: bool,
     attribute: AttributeCell,
 }
 
@@ -138,6 +141,39 @@ impl<'a> Formatter<'a> {
     }
 }
 
+/// Copies the canonical `json` of an array or object, and encloses each number in quotes.
+fn write_numbers_as_strings(json: &[u8], output: &mut Vec<u8>) {
+    let (mut copied_end, mut offset) = (0, 0);
+    while let Some(&byte) = json.get(offset) {
+        offset += 1;
+        if byte == b'"' {
+            offset = find_string_end(json, offset);
+        } else if byte == b'-' || byte.is_ascii_digit() {
+            let start = offset - 1;
+            offset += json[offset..].iter().take_while(|it| !b",]}".contains(it)).count();
+            for piece in [&json[copied_end..start], &json[start..offset]] {
+                output.extend_from_slice(piece);
+                output.push(b'"');
+            }
+            copied_end = offset;
+        }
+    }
+    output.extend_from_slice(&json[copied_end..]);
+}
+
+/// Returns the offset after the closing quote of the string whose content starts at `offset`.
+#[inline]
+fn find_string_end(json: &[u8], mut offset: usize) -> usize {
+    loop {
+        offset += json[offset..].first_chunk().map_or(0, find_json_string_delimiter);
+        match json[offset] {
+            b'"' => return offset + 1,
+            b'\\' => offset += 2,
+            _ => offset += 1,
+        }
+    }
+}
+
 /// Writes `text` as the content of a JSON string.
 fn write_escaped(text: &str, output: &mut Vec<u8>) {
     let start = output.len();
@@ -163,15 +199,32 @@ impl Projection for Formatter<'_> {
         let cropped = AttributeSet::new(Some(&self.cropped_names)).get_coverage(path);
         let coverage = self.retrieved.get_coverage(path).max(highlighted).max(cropped);
         let crop_length = self.get_crop_length(path);
+        let is_whole = cropped == Coverage::None && !self.displayed.may_exclude_nested(path);
         (
             coverage.min(self.displayed.get_coverage(path)),
-            FormatRule { highlighted, crop_length, attribute: AttributeCell::new() },
+            FormatRule { highlighted, crop_length, is_whole, attribute: AttributeCell::new() },
         )
     }
 
     #[inline]
     fn is_unchanged(rule: &FormatRule, json: &str) -> bool {
         rule.highlighted == Coverage::None && rule.crop_length.is_none() && json.starts_with('"')
+    }
+
+    #[inline]
+    fn write_container(
+        &mut self,
+        (path, rule): (&str, &FormatRule),
+        json: &str,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        let changes_only_numbers = rule.is_whole
+            && (rule.highlighted == Coverage::None
+                || !self.matcher.may_match_nested((path, &rule.attribute), json));
+        if changes_only_numbers {
+            write_numbers_as_strings(json.as_bytes(), output);
+        }
+        changes_only_numbers
     }
 
     #[inline]

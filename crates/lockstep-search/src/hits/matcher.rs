@@ -114,7 +114,7 @@ impl<'a> Matcher<'a> {
             index,
             minor_words: &query.minor_words,
             alternatives: alternatives.into_iter().map(WordAlternative::new).collect(),
-            code_matcher: CodeMatcher { codes, is_text_plain },
+            code_matcher: CodeMatcher::new(codes, is_text_plain),
             prefilter: starts.finish(),
             is_text_plain,
             has_variants,
@@ -143,11 +143,24 @@ impl<'a> Matcher<'a> {
     /// Whether a value of `attribute`, given as the content of a JSON string, may have a match.
     #[inline]
     pub(super) fn may_match(&self, attribute: (&str, &AttributeCell), escaped: &str) -> bool {
-        let may_have_word = || !self.is_text_plain || self.prefilter.admit_text(escaped);
-        (!self.alternatives.is_empty() && may_have_word())
-            || (!self.code_matcher.codes.is_empty()
+        self.may_have_word(escaped)
+            || (!self.code_matcher.is_empty()
                 && escaped.len() <= MAX_WORD_BYTES
                 && self.code_matcher.may_match(self.load_attribute(attribute).role, escaped))
+    }
+
+    /// Like [`Self::may_match`], for all scalars in the `json` of an array or object.
+    pub(super) fn may_match_nested(&self, attribute: (&str, &AttributeCell), json: &str) -> bool {
+        // The scalars of an object belong to other attributes.
+        let may_have_code = || {
+            json.contains('{') || self.code_matcher.applies_to(self.load_attribute(attribute).role)
+        };
+        (!self.code_matcher.is_empty() && may_have_code()) || self.may_have_word(json)
+    }
+
+    #[inline]
+    fn may_have_word(&self, escaped: &str) -> bool {
+        !self.alternatives.is_empty() && (!self.is_text_plain || self.prefilter.admit_text(escaped))
     }
 
     /// Calls `visit` with the matches in `text`, a value of `attribute`, until it returns `false`.

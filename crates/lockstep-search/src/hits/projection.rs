@@ -44,7 +44,7 @@ impl<'a> AttributeSet<'a> {
     }
 
     /// Whether a container at a covered `path` must be traversed to omit excluded attributes.
-    fn may_exclude_nested(self, path: &str) -> bool {
+    pub(super) fn may_exclude_nested(self, path: &str) -> bool {
         self.excluded.is_some_and(|excluded| excluded.may_contain_nested(path))
     }
 
@@ -84,6 +84,12 @@ pub(super) trait Projection {
 
     /// Whether the fully selected value `json` is copied, without a visit of its scalars.
     fn is_unchanged(rule: &Self::Rule, json: &str) -> bool;
+
+    /// May write the fully selected array or object `json` at once, and returns whether it did.
+    #[inline]
+    fn write_container(&mut self, _: (&str, &Self::Rule), _json: &str, _: &mut Vec<u8>) -> bool {
+        false
+    }
 
     /// Writes a scalar. `array_indexes` locate `json` in each of its enclosing arrays.
     fn write_scalar(
@@ -203,6 +209,13 @@ impl<P: Projection> Projector<P> {
         let (coverage, rule) = self.paths.get_rule(path);
         let is_full = *coverage == Coverage::Full;
         match json.as_bytes()[0] {
+            b'{' | b'['
+                if is_full
+                    && self.projection.write_container(
+                        (self.paths.get_dotted_path(path), rule),
+                        json,
+                        output,
+                    ) => {}
             b'{' => return self.write_object(Some(path), json, output) || is_full,
             b'[' => self.write_array(path, json, output),
             _ if is_full => {

@@ -205,6 +205,46 @@ fn the_prefilter_rejects_no_value_that_has_a_match() {
 }
 
 #[test]
+fn containers_and_part_numbers_are_formatted_as_without_shortcuts() {
+    const PIECES: [&str; 14] =
+        ["A", "b", "kl", "0", "00", "1", "25", "-", " ", ".", "{", "]", "\"", "\\"];
+    fn generate_text(random: &mut Random) -> String {
+        (0..random.sample_below(9)).map(|_| random.choose_item(&PIECES)).collect()
+    }
+    fn generate_value(random: &mut Random, depth: u64) -> Value {
+        let count = random.sample_below(4);
+        match random.sample_below(if depth == 0 { 4 } else { 7 }) {
+            0 | 1 => generate_text(random).into(),
+            2 => json!(random.choose_item(&[0.0, -1.0, 25.0, 1.25, 1e30])),
+            3 => [json!(null), json!(true), json!(125), json!(-25)][count as usize].clone(),
+            4 => Value::from_iter((0..count).map(|index| {
+                (["sku", "a1", "25"][index as usize], generate_value(random, depth - 1))
+            })),
+            _ => (0..count).map(|_| generate_value(random, depth - 1)).collect(),
+        }
+    }
+    let random = &mut Random::from_key(&[4]);
+    let documents: Value = (0..300)
+        .map(|id| json!({"id": id, "oem": generate_value(random, 2), "v": generate_value(random, 3)}))
+        .collect();
+    // A custom separator turns the prefilters off, and a crop visits every scalar.
+    let [engine, reference] = [json!([]), json!(["@@"])].map(|separators| {
+        TestEngine::with_index(json!({"separatorTokens": separators}), documents.clone())
+    });
+    let mut match_count = 0;
+    for _ in 0..1000 {
+        let highlighted = random.choose_item(&["*", "*", "*", "oem", "v.sku"]);
+        let mut request =
+            json!({"q": generate_text(random), "attributesToHighlight": [highlighted]});
+        let actual = engine.run_search(request.clone()).unwrap()["hits"].take();
+        request["attributesToCrop"] = json!(["*:0"]);
+        assert_eq!(actual, reference.run_search(request.clone()).unwrap()["hits"], "{request}");
+        match_count += actual.to_string().matches("<em>").count();
+    }
+    assert!(match_count > 3000, "match_count is {match_count}");
+}
+
+#[test]
 fn attributes_are_selected_in_documents_with_many_keys_in_any_order() {
     let create_document = |id: u64, is_complete: bool| {
         let members = (0..900).map(|index| (index * (2 * id + 7) + id) % 907).map(|key| {

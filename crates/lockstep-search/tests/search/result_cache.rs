@@ -139,7 +139,8 @@ fn the_cache_stays_within_its_capacity() {
 
 #[test]
 fn a_search_with_price_lists_follows_the_index_of_its_lists() {
-    let (engine, cache) = (TestEngine::open(None), ResultCache::new(&MemoryBudget::default(), None));
+    let (engine, cache) =
+        (TestEngine::open(None), ResultCache::new(&MemoryBudget::default(), None));
     engine.add_index("parts", json!({"priceListIndex": "prices"}), json!([{"id": 1, "price": 90}]));
     engine.update_settings("prices", &json!({"priceListFormat": {"attribute": "price"}}));
     for price in 1..4 {
