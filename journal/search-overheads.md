@@ -1,0 +1,74 @@
+# What remains of a search's time
+
+## Problem
+
+A search of the reference mix took 240 µs against an estimated roofline of 36-75. A dependent cache miss costs 16 times
+an overlapped one, so the guess was that batching and prefetching would close much of the gap. **It did not hold.**
+
+## Method
+
+`examples/time_searches.rs` on 10 million documents in three indexes after 2,400 update tasks (4.5 GB, segments of 4.8
+million, 470,000 and 5,000 documents in the first), and on 2 million listings under default settings. The host is a virtual
+Xeon at 2.1 GHz with a load of 60-140 on 32 cores. Both builds run at once on each of four cores, in both orders, and the
+figure is the mean ratio of their thread CPU times. One build against itself gave 0.996-1.007 in a run of 24,000 searches.
+The runs with one switch had 16,000, and about 1.2% of noise. Every pair had equal response checksums. The builds have
+the `profiling` profile, without link-time or profile-guided optimization.
+
+## Where the time goes
+
+| Part of the mix, 290 µs here | Share |
+| --- | --- |
+| Intersections: the first 20 matches, the count to 1,000, and the matches of facets | 20% |
+| Rows: listing, gathering, testing and counting | 21% |
+| Top-k | 12% |
+| Lookups, typos and opening postings | 15% |
+| Hits | 10% |
+| Binding filters, ordering pages, merging facets | 9% |
+| Parsing the request and the text | 7% |
+
+| Measurement | Result | Conclusion |
+| --- | --- | --- |
+| Each text query four times in a row, against once | 244 and 267 µs (one run, on a subset of the queries) | Text searches are bound by computation, not by misses |
+| A complete part number amid the mix, and amid only part numbers | 56 and 26-34 µs | About 25 µs of any search is code and metadata that the previous one evicted from the level 2 cache |
+| A gather of sorted random lines from 2 GiB: no prefetch; into level 1; into level 2; non-temporal | 7.0; 7.0; 6.0; 12.4 ns for each line | The gathers are at the core's bandwidth, with or without a prefetch |
+| A prefix or typo search | Probes 9,000 documents against Elias-Fano lists at 1.8 ns and 9,000 against bitmaps at 1.3 ns, and decodes its drivers in 13 µs | 53 of 212 µs are kernels at their limit |
+
+The intersections are that long because `estimatedTotalHits` is exact up to 1,000, and most of the costly queries have fewer
+matches than that. The slowest tenth of text searches takes 29% of their time, half of it in those kernels.
+
+## Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| Inline postings are sorted by a bitonic vector network (`sorting.rs`), with the zone in the high bits of the key, which replaces a radix sort and a counting sort | 2.6% of the mix against a radix sort of the same keys; 4% of word searches, 7% of partial part numbers |
+| A table of the words without splits (`unsplit_words.rs`), one load instead of a walk and a phrase | 1.0% of the mix; 1-3% of word searches |
+| A gather skips the changed rows if none of its lanes has changed | 1.1% of the mix; 5.5% of text with facets |
+| Row gathers prefetch into the level 2 cache | 1.4% of pages |
+| **Removed:** the two prefetch passes before a batch is scored | 1.8% of prefixes and typos, and 50 lines |
+| Each term's sources are selected once; criteria sort by one integer; live bits are gathered with vectors; tokens decode with constant shifts; codes are built from whole tokens | Not isolated. Each is 0.3-0.7 points of the profile |
+| All of these | **6.1% of the mix** (0.932-0.945); 6-7% of word searches, 12% with facets, 2% of pages, and nothing for complete part numbers |
+| Highlighting: a part number is tokenized only if it has the letters and nonzero digits of a code of the query, and an array or object without a match is copied in one pass | 16% of the storefront mix, and 19% of its keystrokes. Formatting was 42% of that mix, and part numbers 13% |
+| With facets, the matches above `rankingScoreThreshold` go into a bitset instead of the heap of hits | One letter on 2 million listings: 1,390 to 94 ms in the mean, and 181 at most. What remains is scoring each match |
+| A row table of 24 fields instead of 16 | Nothing on these schemas, which have fewer. A prototype gained 9-16% on a storefront with more |
+
+## Tried and left out
+
+| Idea | Ratio |
+| --- | --- |
+| Every prefetch into the level 2 cache | 1.000: pages gain what text loses |
+| The program's code in huge pages | 0.987, for remapping the running executable |
+| No prefetch of a hit's tokens; of the starts of lists | 1.019; 1.005 |
+| Batches of 2,048 driver documents instead of 8,192, to fit the level 1 cache | 1.011 |
+| Merging a term's sources of up to 64, or 2,048, documents instead of 256 | 1.008; 1.008 |
+| Eleven other thresholds between probing and decoding, scoring and scanning, and gathering and caching | 0.985-1.006, all within the noise. The constants were tuned on another processor, and are at a flat optimum |
+| Inline storage for the runs of a union | Not measured: `SmallVec` makes its lifetime invariant, which the scans cannot work with |
+| A cache of each segment's best documents for a text, which would outlive updates | Not built: among 100,000 searches of one index, 13% of the texts repeat |
+
+## Not solved
+
+`distinct` with facets and no text reads the values of every document: 260 ms for a price and 700 ms for the brand, on 2
+million listings.
+
+A restarted node still begins with empty caches. On those listings, requests 1-200 take 1,405 µs, the next 800 take 1,151, the
+next 3,000 take 846, and later ones 806 (one run each). That is half a core-second in all, so by extrapolation six at 24 million
+listings. It is spread over thousands of texts and filters, which only past requests could name.
