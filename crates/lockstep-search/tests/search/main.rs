@@ -25,6 +25,7 @@ mod relevance_cases;
 mod request_cost;
 mod result_cache;
 mod samples;
+mod score_thresholds;
 mod sharded;
 mod text_cases;
 mod text_model;
