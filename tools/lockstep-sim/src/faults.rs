@@ -410,8 +410,10 @@ impl FaultInjector {
             0 => simulation.hosts[0].config.peers.len(),
             count => count,
         };
-        // A shard has at most as many members that count.
-        if self.has_shards || self.enabled_faults.contains(&Fault::RemoveMember) {
+        if self.has_shards {
+            // A shard may have as few members as the cluster had founders, or three.
+            voter_count = simulation.hosts[0].config.peers.len().min(MIN_VOTER_COUNT);
+        } else if self.enabled_faults.contains(&Fault::RemoveMember) {
             voter_count = voter_count.min(MIN_VOTER_COUNT);
         }
         (voter_count - 1) / 2
