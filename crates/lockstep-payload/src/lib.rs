@@ -38,7 +38,7 @@ use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef,
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-pub use upload::{Upload, UploadDescriptor};
+pub use upload::{RecipientIds, Upload, UploadDescriptor};
 
 const CONCURRENT_DELETIONS: usize = 8;
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);

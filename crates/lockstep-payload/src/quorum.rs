@@ -16,12 +16,13 @@ use crate::local::space::{Reserve, estimate_checkpoint_bytes};
 use crate::messages::call_peer;
 use crate::messages::{GroupRecord, StorePayload, StoreStatus, UploadContent};
 use crate::relay::join_upload;
+use crate::upload::is_recipient;
 use crate::{PayloadError, PayloadStore, UploadDescriptor, compute_hash};
 
 const NON_VOTER_FAN_OUT: usize = 6;
 
 impl PayloadStore {
-    /// Stores `upload` as `id` on every member, and returns once a majority of each of
+    /// Stores `upload` as `id` on every voter and recipient, and returns once a majority of each of
     /// `voter_sets` has fsynced it (I6). After an error the caller closes `id`. `may_use_reserve` is
     /// for deletions, which free space: it lets one be stored on a nearly full disk.
     pub async fn store_on_majority(
@@ -32,7 +33,9 @@ impl PayloadStore {
         may_use_reserve: bool,
     ) -> Result<PayloadRef, PayloadError> {
         let payload = upload.build_reference(id);
-        self.store_content(payload, &upload.content, voter_sets, may_use_reserve).await?;
+        let is_selected = |id| is_recipient(&upload.recipient_ids, id);
+        self.store_content(payload, &upload.content, is_selected, voter_sets, may_use_reserve)
+            .await?;
         Ok(payload)
     }
 
@@ -51,21 +54,30 @@ impl PayloadStore {
         }));
         let Some(&(first_payload, _)) = records.first() else { return Ok(()) };
         let bytes = postcard::to_stdvec(&records).expect("the records have a known length");
-        self.store_content(first_payload, &UploadContent::Group(bytes.into()), voter_sets, false)
-            .await
+        let is_selected = |id| uploads.iter().any(|(_, it)| is_recipient(&it.recipient_ids, id));
+        self.store_content(
+            first_payload,
+            &UploadContent::Group(bytes.into()),
+            is_selected,
+            voter_sets,
+            false,
+        )
+        .await
     }
 
     async fn store_content(
         &self,
         payload: PayloadRef,
         content: &UploadContent,
+        is_selected: impl Fn(NodeId) -> bool,
         voter_sets: &[BTreeSet<NodeId>],
         may_use_reserve: bool,
     ) -> Result<(), PayloadError> {
         let members = self.get_members();
         let is_voter = |id: &NodeId| voter_sets.iter().any(|voters| voters.contains(id));
-        let (voter_ids, other_ids): (Vec<_>, Vec<_>) =
+        let (voter_ids, mut other_ids): (Vec<_>, Vec<_>) =
             members.peer_addresses.keys().copied().chain(members.local_id).partition(is_voter);
+        other_ids.retain(|id| is_selected(*id));
         let (sender, mut results) = mpsc::unbounded_channel();
         let mut candidates = BTreeSet::from_iter(voter_ids.iter().copied());
         // The other voters share the non-voters, so the leader's work does not grow with their count.

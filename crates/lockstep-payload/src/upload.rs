@@ -1,5 +1,6 @@
 //! The origin's side of an upload: it receives the body and tells members where each chunk is.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt};
 use lockstep_runtime::Priority;
-use lockstep_types::{ApiError, Digest, ErrorCode, PayloadId, PayloadRef, VerifiedPayload};
+use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
@@ -38,6 +39,16 @@ pub struct UploadDescriptor {
     pub size_bytes: u64,
     pub hash: Digest,
     pub(crate) content: UploadContent,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) recipient_ids: RecipientIds,
+}
+
+/// The members without a vote that are sent an upload. `None` selects all. Any other member can still
+/// fetch the payload.
+pub type RecipientIds = Option<BTreeSet<NodeId>>;
+
+pub(crate) fn is_recipient(recipient_ids: &RecipientIds, id: NodeId) -> bool {
+    recipient_ids.as_ref().is_none_or(|ids| ids.contains(&id))
 }
 
 impl UploadDescriptor {
@@ -72,6 +83,7 @@ impl PayloadStore {
         body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
         expected_bytes: u64,
         may_use_reserve: bool,
+        recipient_ids: RecipientIds,
     ) -> Result<Upload, ApiError> {
         let config = &self.state.config;
         let mut body = pin!(body.fuse());
@@ -81,7 +93,7 @@ impl PayloadStore {
             let (size_bytes, hash) = (chunk.len() as u64, compute_hash(&chunk));
             let content = UploadContent::Inline(chunk);
             return Ok(Upload {
-                descriptor: UploadDescriptor { size_bytes, hash, content },
+                descriptor: UploadDescriptor { size_bytes, hash, content, recipient_ids },
                 _release: None,
             });
         }
@@ -103,7 +115,7 @@ impl PayloadStore {
         );
         let tracker = watch::Sender::new(Tracker::default());
         let upload = StagedUpload::new(&writer, Some(tracker));
-        let release = self.publish_upload(&announcement, upload.clone());
+        let release = self.publish_upload(&announcement, upload.clone(), &recipient_ids);
         while !chunk.is_empty() {
             // Appends grow, because each waits for a thread, which takes long on a busy node.
             let next_bytes = (2 * chunk.len()).min(self.get_window_bytes() as usize);
@@ -131,7 +143,7 @@ impl PayloadStore {
         let size_bytes = upload.file.get_written_bytes();
         let content = UploadContent::Staged(announcement);
         Ok(Upload {
-            descriptor: UploadDescriptor { size_bytes, hash, content },
+            descriptor: UploadDescriptor { size_bytes, hash, content, recipient_ids },
             _release: Some(release),
         })
     }
@@ -171,10 +183,14 @@ impl PayloadStore {
         &self,
         announcement: &AnnounceUpload,
         upload: Arc<StagedUpload>,
+        recipient_ids: &RecipientIds,
     ) -> oneshot::Sender<()> {
         let (upload_id, call_timeout) = (announcement.upload_id, self.state.config.call_timeout);
         self.state.uploads.lock().insert(upload_id, upload.clone());
-        for address in self.get_members().peer_addresses.values() {
+        let members = self.get_members();
+        let is_selected =
+            |id: &NodeId| members.voter_ids.contains(id) || is_recipient(recipient_ids, *id);
+        for (_, address) in members.peer_addresses.iter().filter(|(id, _)| is_selected(id)) {
             let (store, address, request) = (self.clone(), address.clone(), announcement.clone());
             // A member that misses this message starts copying when it is asked to store.
             tokio::spawn(async move { call_peer(&store, &address, &request, call_timeout).await });

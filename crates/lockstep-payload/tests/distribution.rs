@@ -117,7 +117,7 @@ async fn measure_upload(
         sleep_until(started_at + client_duration * count / 1000).await;
         Ok(Bytes::from(vec![7; PAYLOAD_BYTES / SCALE / 1000]))
     });
-    let upload = stores[0].stage_upload(body, 0, false).await.unwrap();
+    let upload = stores[0].stage_upload(body, 0, false, None).await.unwrap();
     let voters = [(0..VOTER_COUNT).collect()];
     stores[0].store_on_majority(id, &upload.descriptor, &voters, false).await.unwrap();
     let majority_duration = started_at.elapsed();

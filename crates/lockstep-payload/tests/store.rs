@@ -78,7 +78,7 @@ impl Cluster {
         let chunks: Vec<_> = content.chunks(777).map(Bytes::copy_from_slice).map(Ok).collect();
         self.members[1]
             .store
-            .stage_upload(futures::stream::iter(chunks), content.len() as u64, false)
+            .stage_upload(futures::stream::iter(chunks), content.len() as u64, false, None)
             .await
             .unwrap()
     }
@@ -414,7 +414,7 @@ async fn failed_body_leaves_no_file() {
     let body = futures::stream::iter([Ok(generate_content(100_000).into())])
         .chain(futures::stream::once(failure));
     assert_eq!(
-        cluster.members[1].store.stage_upload(body, 0, false).await.err(),
+        cluster.members[1].store.stage_upload(body, 0, false, None).await.err(),
         Some(expected.clone())
     );
     cluster.wait_for_empty_staging().await;

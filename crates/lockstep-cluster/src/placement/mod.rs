@@ -17,5 +17,5 @@ mod table;
 
 pub(crate) use acknowledgement::wait_for_task_decision;
 pub(crate) use decider::BatchDecider;
-pub(crate) use participants::Participants;
+pub(crate) use participants::{Participants, list_payload_recipients};
 pub(crate) use table::MemberReport;

@@ -2,10 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_tasks::{FIRST_SHARD, TaskState};
+use lockstep_payload::RecipientIds;
+use lockstep_tasks::{FIRST_SHARD, TaskOperation, TaskState};
 use lockstep_types::{IndexOperation, NodeId};
 
 use crate::consensus::ClusterView;
+
+/// Returns the members that will store the payload of `operation`, unless its shards change first.
+pub(crate) fn list_payload_recipients(
+    state: &TaskState,
+    operation: &TaskOperation,
+) -> RecipientIds {
+    let TaskOperation::Index(operation) = operation else { return None };
+    if !state.is_sharded() || matches!(operation, IndexOperation::UpdateSettings { .. }) {
+        return None;
+    }
+    let shards = state.list_operation_shards(operation, None).into_iter().chain([FIRST_SHARD]);
+    Some(shards.flat_map(|shard| state.list_shard_node_ids(shard)).collect())
+}
 
 /// The members that prepare a task: those of the shards that it will involve.
 pub(crate) struct Participants {

@@ -1,7 +1,9 @@
 //! Writes in a cluster of three shards: their latency, and the loss of a member, a shard or the leader.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
+use futures::StreamExt;
 use lockstep_cluster::TaskRequest;
 use lockstep_tasks::TaskStatus;
 use lockstep_types::{Digest, ErrorCode, ShardId, TaskUid};
@@ -10,8 +12,10 @@ use super::background_load::create_body;
 use super::client_operations::Response;
 use super::*;
 use crate::checker::Write;
+use crate::config::PAYLOAD_DIRECTORY;
 use crate::engine::{IndexFault, PANICKING_INDEX};
 use crate::sharded_workload::create_index_creation;
+use crate::workload::create_document_write;
 
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
 const MEDIUM_BODY_BYTES: usize = 100 << 10;
@@ -268,6 +272,39 @@ fn member_copies_batches_with_their_decisions_without_a_leader() {
         simulation.start_hosts(&[3]);
         simulation.wait_until(|simulation| simulation.count_published_tasks(3) > task_uid);
         assert!(simulation.search(3).is_ok_and(|answer| answer.is_stale));
+    });
+}
+
+#[test]
+fn payload_reaches_only_the_voters_and_the_shards_of_its_task() {
+    run_sharded_scenario!(|simulation, leader| {
+        for body_bytes in [SMALL_BODY_BYTES, 2 << 20] {
+            let response = simulation.send_index_write(leader, "second", body_bytes);
+            let mut holders = BTreeSet::new();
+            simulation.run_steps(Duration::from_millis(1500), |simulation| {
+                holders.extend((0..9).filter(|host| {
+                    let image = simulation.hosts[*host].disk.lock_image();
+                    image.list_files(PAYLOAD_DIRECTORY).any(|(_, content)| !content.is_empty())
+                        || simulation.get_node(*host).payloads().get_usage().payload_count > 0
+                }));
+            });
+            assert!(simulation.wait_for_uid(&response).is_ok());
+            assert_eq!(holders, BTreeSet::from_iter(0..6), "{body_bytes} bytes");
+            simulation.wait_for_convergence();
+        }
+    });
+}
+
+#[test]
+fn write_to_a_suspended_shard_is_refused_before_its_body_is_read() {
+    run_sharded_scenario!(|simulation, _| {
+        simulation.stop_hosts(&SHARD_HOSTS[2]);
+        simulation.wait_until(|it| it.get_node(3).read_state(|state| state.is_shard_suspended(2)));
+        let result = simulation.call_node(3, |node| async move {
+            let request = TaskRequest::new(create_document_write("both"));
+            node.submit_task(request, Some(futures::stream::pending().boxed()), || None).await
+        });
+        assert_eq!(result.unwrap_err().code, ErrorCode::ShardUnavailable);
     });
 }
 

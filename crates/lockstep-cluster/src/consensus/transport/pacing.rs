@@ -61,7 +61,10 @@ async fn run_releases(context: Arc<Context>, released: Arc<Notify>) {
         if std::mem::replace(&mut released_input, input) == input && view.is_large() {
             continue;
         }
-        sleep(RELEASE_DELAY).await;
+        // With shards, the acknowledgement itself waits for read replicas.
+        if !context.stores.state.read_state(|state| state.tasks.is_sharded()) {
+            sleep(RELEASE_DELAY).await;
+        }
         applied.mark_unchanged();
         released.notify_waiters();
         sleep(RELEASE_INTERVAL_PER_MEMBER * view.members.len() as u32).await;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use lockstep_tasks::{TaskState, TaskSummary, TaskType};
+use lockstep_tasks::{TaskOperation, TaskState, TaskSummary, TaskType};
 use lockstep_types::versions::MIN_CLUSTER_VERSION;
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use tokio::sync::oneshot;
@@ -33,6 +33,7 @@ use super::registrar::Registrar;
 use crate::background_tasks::BackgroundTasks;
 use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
+use crate::placement::list_payload_recipients;
 
 /// A write that has reached the front of the queue, and blocks later writes to its indexes until it
 /// is registered. Dropping it abandons the write.
@@ -114,6 +115,7 @@ impl Writer {
             request.validation_error.clone().map_or(Ok(()), Err)?;
             if body.is_some() {
                 self.node.replica.retention.admit_write(0)?;
+                self.check_shards_are_available(&request.operation)?;
             }
         }
         self.stage_and_register(request, body, build_details).await.map_err(|error| {
@@ -124,6 +126,15 @@ impl Writer {
                 _ => error,
             }
         })
+    }
+
+    /// Spares the upload of a write that the log would refuse. A stale log may lack a resumption.
+    fn check_shards_are_available(&self, operation: &TaskOperation) -> Result<(), ApiError> {
+        let TaskOperation::Index(operation) = operation else { return Ok(()) };
+        let result =
+            self.node.read_state(|state| state.check_shards_are_available(operation, None));
+        result
+            .or_else(|error| if self.node.replica.leases.is_fresh() { Err(error) } else { Ok(()) })
     }
 
     async fn stage_and_register(
@@ -142,7 +153,13 @@ impl Writer {
             let (body, declared_bytes) =
                 (monitor.observe_body(body), request.client.declared_bytes);
             let is_deletion = request.operation.task_type() == TaskType::DocumentDeletion;
-            self.node.payloads.stage_upload(body, declared_bytes, is_deletion).await.map(Some)
+            let recipient_ids =
+                self.node.read_state(|state| list_payload_recipients(state, &request.operation));
+            self.node
+                .payloads
+                .stage_upload(body, declared_bytes, is_deletion, recipient_ids)
+                .await
+                .map(Some)
         };
         let mut reservation = Reservation { submitter: &self.submitter, task: None };
         let reserve = async {
