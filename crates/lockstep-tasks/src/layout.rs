@@ -200,10 +200,13 @@ impl TaskState {
     }
 
     /// Whether the node `node_id` keeps the retained payload of `task`. Every member of
-    /// [`FIRST_SHARD`] does, because it votes or may become a voter (I6).
+    /// [`FIRST_SHARD`] does, because it votes or may become a voter (I6). The others wait until the
+    /// task's batch has fixed its shards.
     pub fn is_payload_stored_by(&self, task: &ReplayTask, node_id: NodeId) -> bool {
-        (self.get_node_shard(node_id))
-            .is_some_and(|shard| shard == FIRST_SHARD || self.is_payload_needed(task, shard))
+        (self.get_node_shard(node_id)).is_some_and(|shard| {
+            let is_batched = task.uid < self.header.next_unbatched_task_uid;
+            shard == FIRST_SHARD || (is_batched && self.is_payload_needed(task, shard))
+        })
     }
 
     /// Returns the shard whose state the node `node_id` has after the started batch `batch_uid`, or

@@ -87,11 +87,19 @@ pub struct ReplayBatch {
     pub digest: Option<Digest>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sharded: Option<Box<crate::ShardedBatch>>,
+    /// Whether it is not full, and still left a task unbatched, such as one that needs its own batch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ended_early: bool,
 }
 
 impl ReplayBatch {
     pub fn get_decision(&self) -> Option<&BatchDecision> {
         self.sharded.as_ref()?.decision.as_ref()
+    }
+
+    /// Whether every task that was registered before its start is in this batch or an earlier one.
+    pub fn has_taken_every_task(&self) -> bool {
+        !self.has_ended_early && self.last_task_uid - self.first_task_uid + 1 < MAX_BATCH_TASK_COUNT
     }
 
     /// Whether `result` has this batch's uid and one outcome for each of its tasks.

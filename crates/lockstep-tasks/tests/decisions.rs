@@ -206,8 +206,9 @@ fn task_that_may_move_an_index_is_alone_in_its_batch() {
         build_write("a"),
     ]);
     let expected: [&[&[ShardId]]; _] = [&[&[0]], &[&[1], &[1, 2], &[2]], &[&[2]], &[&[0]]];
-    for task_shards in expected {
+    for (task_shards, is_complete) in expected.into_iter().zip([true, false, false, true]) {
         assert_eq!(log.list_task_shards(), task_shards);
+        assert_eq!(log.state.get_undecided_batch().unwrap().0.has_taken_every_task(), is_complete);
         log.decide_batch();
     }
     assert!(log.state.get_undecided_batch().is_none());

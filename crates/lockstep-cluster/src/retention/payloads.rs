@@ -38,12 +38,10 @@ impl Request for RetainedStateCheck {
 /// Returns the payloads that `node_id` keeps, and that may have been registered before the entry at
 /// `log_index`.
 fn list_required_payloads(state: &TaskState, node_id: NodeId, log_index: u64) -> Vec<PayloadId> {
-    // A batch that starts after the entry and is not full takes every earlier task.
     let first_uid = state.retention().get_highest_floor().map_or(0, |uid| uid + 1);
-    let covering_batch = (first_uid..).map_while(|uid| state.get_replay_batch(uid)).find(|batch| {
-        batch.log_index > log_index
-            && batch.last_task_uid - batch.first_task_uid + 1 < lockstep_tasks::MAX_BATCH_TASK_COUNT
-    });
+    let covering_batch = (first_uid..)
+        .map_while(|uid| state.get_replay_batch(uid))
+        .find(|batch| batch.log_index > log_index && batch.has_taken_every_task());
     let last_task_uid = covering_batch.map_or(TaskUid::MAX, |batch| batch.last_task_uid);
     let payloads =
         state.list_retained_payloads(0).take_while(|(task, _)| task.uid <= last_task_uid);

@@ -101,6 +101,8 @@ pub(super) fn push_batch(
         });
     }
     state.tasks.mark_batch_start(first_task_uid);
+    let is_full = last_task_uid - first_task_uid + 1 == MAX_BATCH_TASK_COUNT;
+    let has_ended_early = state.has_unbatched_tasks() && !is_full;
     state.replay_batches.insert(
         uid,
         ReplayBatch {
@@ -111,6 +113,7 @@ pub(super) fn push_batch(
             log_index,
             digest: None,
             sharded,
+            has_ended_early,
         },
     );
 }

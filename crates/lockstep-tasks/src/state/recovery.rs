@@ -216,6 +216,7 @@ impl TaskState {
                 log_index,
                 digest,
                 sharded: None,
+                has_ended_early: false,
             };
             self.replay_batches.insert(uid, batch);
             first_task_uid += task_count;

@@ -279,18 +279,23 @@ fn member_copies_batches_with_their_decisions_without_a_leader() {
 fn payload_reaches_only_the_voters_and_the_shards_of_its_task() {
     run_sharded_scenario!(|simulation, leader| {
         for body_bytes in [SMALL_BODY_BYTES, 2 << 20] {
+            simulation.wait_for_convergence();
+            // The second write is registered, and stays unbatched behind the first.
+            simulation.set_stalled(&SHARD_HOSTS[1], true);
+            simulation.send_index_write(leader, "second", SMALL_BODY_BYTES);
+            simulation.wait_for_undecided_batch(leader);
             let response = simulation.send_index_write(leader, "second", body_bytes);
             let mut holders = BTreeSet::new();
-            simulation.run_steps(Duration::from_millis(1500), |simulation| {
+            simulation.run_steps(Duration::from_millis(2500), |simulation| {
                 holders.extend((0..9).filter(|host| {
                     let image = simulation.hosts[*host].disk.lock_image();
                     image.list_files(PAYLOAD_DIRECTORY).any(|(_, content)| !content.is_empty())
                         || simulation.get_node(*host).payloads().get_usage().payload_count > 0
                 }));
             });
+            simulation.set_stalled(&SHARD_HOSTS[1], false);
             assert!(simulation.wait_for_uid(&response).is_ok());
             assert_eq!(holders, BTreeSet::from_iter(0..6), "{body_bytes} bytes");
-            simulation.wait_for_convergence();
         }
     });
 }
