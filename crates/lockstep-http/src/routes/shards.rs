@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_cluster::TaskRequest;
+use lockstep_index::Version;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{SHARDS_VERSION, SplitRequest, TaskOperation, TaskState};
 use lockstep_types::{ErrorCode, ShardId};
@@ -84,6 +85,30 @@ fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
                     split.source
                 ));
             }
+        }
+    }
+    check_price_indexes(api, &version, split)
+}
+
+/// A search with price lists needs the catalog and its price index whole in one shard, and no later
+/// split could join them again.
+fn check_price_indexes(api: &Api, version: &Version, split: &SplitRequest) -> ApiResult<()> {
+    let is_whole_in_source = |uid: &str| {
+        let placement = api.node.read_state(|state| state.get_placement(uid).cloned());
+        version.get_index(uid).is_ok()
+            && placement.is_none_or(|placement| placement.get_only_shard() == Some(split.source))
+    };
+    for (catalog_uid, catalog) in version.indexes.iter() {
+        let Some(price_uid) = &catalog.settings().price_list_index else { continue };
+        let uids = [catalog_uid, price_uid];
+        let is_separated = uids.iter().any(|uid| split.halved_indexes.contains(*uid))
+            || split.moved_indexes.contains(catalog_uid) != split.moved_indexes.contains(price_uid);
+        if is_separated && uids.iter().all(|uid| is_whole_in_source(uid)) {
+            return Err(api_error!(
+                ErrorCode::BadRequest,
+                "Index `{catalog_uid}` and its `priceListIndex` `{price_uid}` must stay whole in one \
+                 shard. Move both or neither, and halve neither."
+            ));
         }
     }
     Ok(())

@@ -43,6 +43,10 @@ async fn cluster_with_data_gains_shards_under_load_and_a_wiped_member_recovers()
         Cluster::start(options.with_arguments(&["--checkpoint-interval-ms", "300"])).await?;
     let client = cluster.get_client(0);
     client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..5000)).await?;
+    let settings = json!({"priceListFormat": {"attribute": "price"}});
+    client.run_task(Method::PATCH, "/indexes/prices/settings", &settings).await?;
+    let settings = json!({"priceListIndex": "prices"});
+    client.run_task(Method::PATCH, "/indexes/catalog/settings", &settings).await?;
     let list_path = format!("{DOCUMENTS_PATH}?limit=5000");
     let expected_documents = client.get_json(&list_path).await?["results"].take();
     let workload_options =
@@ -54,17 +58,20 @@ async fn cluster_with_data_gains_shards_under_load_and_a_wiped_member_recovers()
     cluster.wait_until_fresh(&members).await?;
     for (flags, nodes, expected) in [
         (["--move", "missing"], &members[..], "`missing` not found"),
-        (["--move", "catalog"], &[0, 3, 4], "`n0` votes"),
-        (["--halve", "catalog"], &members[1..], "needs 3 members"),
+        (["--move", "catalog"], &members[..], "must stay whole in one shard"),
+        (["--halve", "catalog,prices"], &members[..], "must stay whole in one shard"),
+        (["--move", "verify-1"], &[0, 3, 4], "`n0` votes"),
+        (["--halve", "verify-1"], &members[1..], "needs 3 members"),
     ] {
         let error = split_shard(&cluster, "0", nodes, &flags).await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
-    let output = split_shard(&cluster, "0", &members, &["--move", "catalog,verify-1"]).await?;
+    let output =
+        split_shard(&cluster, "0", &members, &["--move", "catalog,prices,verify-1"]).await?;
     assert!(output.contains("split shard 1 from shard 0"), "{output}");
     assert_eq!(
         list_shard_indexes(&cluster.get_client(1)).await?[1],
-        json!(["catalog", "verify-1"])
+        json!(["catalog", "prices", "verify-1"])
     );
     workload.wait_for_writes(40).await?;
 
