@@ -1,5 +1,6 @@
 //! An in-process engine that applies one task per batch.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -8,8 +9,13 @@ use lockstep_types::*;
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// The shards of each of the clusters that a test's engine has. Shard 0 owns no documents of the first.
-const CLUSTER_SHARDS: [std::ops::Range<ShardId>; 3] = [1..2, 0..2, 0..5];
+/// Returns the shards of each cluster that a test's engine has. `LOCKSTEP_TEST_PARTITIONS=1,2,5` gives
+/// their sizes. Shard 0 coordinates, so it is not the only one of a cluster.
+fn list_cluster_shards() -> Vec<Range<ShardId>> {
+    let sizes = std::env::var("LOCKSTEP_TEST_PARTITIONS").unwrap_or_else(|_| "2".into());
+    let sizes = sizes.split_terminator(',').map(|size| size.parse().unwrap());
+    sizes.map(|size| if size == 1 { 1..2 } else { 0..size }).collect()
+}
 
 pub struct TestEngine {
     pub engine: Engine,
@@ -27,14 +33,15 @@ impl TestEngine {
 
     pub fn with_options(directory: Option<&Path>, options: EngineOptions) -> Self {
         let temporary_directory = tempfile::tempdir().unwrap();
-        let create_cluster = |shards: std::ops::Range<ShardId>| {
+        let create_cluster = |shards: Range<ShardId>| {
             let directory = temporary_directory.path().join(format!("cluster-{}", shards.len()));
             let options = EngineOptions { indexing_thread_count: 1, ..options.clone() };
             let mut cluster = LocalShards::create(&directory, options, shards.end).unwrap();
             cluster.default_placement = Placement::from_shards(&shards.collect()).unwrap();
             Mutex::new(cluster)
         };
-        let layouts = CLUSTER_SHARDS.into_iter().filter(|_| cfg!(test) && directory.is_none());
+        let layouts =
+            list_cluster_shards().into_iter().filter(|_| cfg!(test) && directory.is_none());
         let clusters = layouts.map(create_cluster).collect();
         let engine =
             Engine::open(directory.unwrap_or(&temporary_directory.path().join("node")), options)
