@@ -145,6 +145,13 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 fields.push((field, matches));
             }
         }
+        // The first values may then give fewer entries than the limit.
+        if request.get_value_limit().is_some() && counts.may_join_number() {
+            counts = FacetCounts::default();
+            fields
+                .iter()
+                .for_each(|(field, matches)| matches.count_facet(field, None, &mut counts));
+        }
         Ok(ValueCounts::Documents(counts, fields))
     }
 

@@ -191,3 +191,17 @@ fn a_long_number_at_the_value_limit_counts_its_string() {
         assert_eq!(response["facetDistribution"]["value"], json!({u64::MAX.to_string(): 2}));
     }
 }
+
+#[test]
+fn a_long_numeric_string_that_joins_its_number_leaves_room_for_the_next_value() {
+    let codes = [json!(1e21), json!("1000000000000000000000")];
+    let codes = codes.into_iter().chain((0..3000).map(|number| json!(format!("c{number:04}"))));
+    let documents = codes.zip(0..).map(|(code, id)| json!({"id": id, "code": code}));
+    let settings = json!({"filterableAttributes": ["code"], "faceting": {"maxValuesPerFacet": 2}});
+    let engine = TestEngine::with_index(settings, documents.collect());
+    for filter in [json!(null), json!("code != c0007")] {
+        let response = engine.run_search(json!({"facets": ["code"], "filter": filter})).unwrap();
+        let expected = json!({"1000000000000000000000": 2, "c0000": 1});
+        assert_eq!(response["facetDistribution"]["code"], expected, "{filter}");
+    }
+}

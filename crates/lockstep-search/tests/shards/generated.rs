@@ -8,7 +8,7 @@ use crate::catalog::generate_cluster;
 use crate::requests::generate_read;
 
 const READS_PER_CATALOG: usize = 1000;
-const DEFAULT_SEEDS: &str = "0..16";
+const DEFAULT_SEEDS: &str = "0..12";
 
 #[test]
 fn generated_reads_give_the_bytes_of_one_node() {

@@ -76,6 +76,18 @@ impl<'a> FacetCounts<'a> {
         })
     }
 
+    /// Whether a value [may join a number](ValueKey::may_join_number).
+    pub fn may_join_number(&self) -> bool {
+        self.columns.iter().any(|ColumnCounts { source, counts }| {
+            let ValueSource::Column(column) = source else { return false };
+            let end_code = column.get_numeric_codes().end;
+            let strings = &counts[counts.partition_point(|&(code, _)| code < end_code)..];
+            let texts = strings.iter().map(|&(code, _)| column.get_texts(code)[0]);
+            (texts.take_while(|text| text.first() <= Some(&b'9')))
+                .any(|text| ValueKey::String(decode_text(text)).may_join_number())
+        })
+    }
+
     /// Returns the smallest and the largest of the numbers and numeric strings.
     pub fn get_numeric_bounds(&self) -> Option<(Number, Number)> {
         let numbers = self.columns.iter().flat_map(|ColumnCounts { source, counts }| {

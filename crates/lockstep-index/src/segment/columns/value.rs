@@ -126,6 +126,14 @@ pub enum ValueKey<'a> {
     String(&'a str),
 }
 
+impl ValueKey<'_> {
+    /// Whether a facet may list this key under an equal number, as it does a string of 20 digits. It
+    /// then takes none of the facet's `maxValuesPerFacet` entries.
+    pub fn may_join_number(self) -> bool {
+        matches!(self, Self::String(text) if text.len() > MAX_DIGIT_COUNT && is_decimal(text))
+    }
+}
+
 /// A number, string or boolean of a document. Booleans are the strings `true` and `false`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnValue<'a> {

@@ -144,7 +144,7 @@ fn list_deciding_values<'a: 'c, 'c>(
         } else if remaining_count == 0 {
             return false;
         }
-        if accept.is_none_or(|accept| accept(value)) {
+        if accept.is_none_or(|accept| accept(value)) && !value.key.may_join_number() {
             (last_key, remaining_count) = (Some(value.key), remaining_count - 1);
         }
         true
