@@ -68,13 +68,14 @@ fn a_word_is_rare_among_all_documents_of_the_tenant() {
 
 #[test]
 fn ordinary_reads_take_one_round_and_deep_pages_two() {
-    let create_document =
-        |id| json!({"id": id, "name": "brake pad", "price": id * 7 % 1009, "family": id / 4});
+    let create_document = |id| json!({"id": id, "name": "brake pad", "price": id * 7 % 1009, "family": id / 4, "sku": format!("BP-{}", 100_000 + id)});
     let settings =
         json!({"filterableAttributes": ["price", "family"], "sortableAttributes": ["price"]});
     let cluster = Cluster::with_index(4, settings, (0..20_000).map(create_document).collect());
     for (search, expected) in [
         (json!({"q": "brake pad"}), 1),
+        (json!({"q": "BP-112345", "facets": ["price"]}), 1),
+        (json!({"q": "BP-999999"}), 1),
         (json!({"facets": ["price"], "sort": ["price:desc"], "page": 2}), 1),
         (json!({"q": "brake", "offset": 900}), 2),
         (json!({"distinct": "family", "page": 1}), 2),
@@ -92,7 +93,7 @@ fn ordinary_reads_take_one_round_and_deep_pages_two() {
 #[test]
 fn a_facet_in_count_order_is_refused_beyond_the_transfer_limit() {
     let documents =
-        (0..2400).map(|id| json!({"id": id, "text": format!("{id}{}", "x".repeat(10_000))}));
+        (0..3600).map(|id| json!({"id": id, "text": format!("{id}{}", "x".repeat(10_000))}));
     let cluster =
         Cluster::with_index(2, json!({"filterableAttributes": ["text"]}), documents.collect());
     let mut body = json!({"facets": ["text"], "limit": 0});

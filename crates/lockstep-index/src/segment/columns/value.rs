@@ -120,7 +120,7 @@ impl fmt::Display for Number {
 }
 
 /// What sorting compares: numbers and numeric strings first, then normalized strings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ValueKey<'a> {
     Number(Number),
     String(&'a str),
@@ -136,12 +136,36 @@ impl ValueKey<'_> {
 
 /// A number, string or boolean of a document. Booleans are the strings `true` and `false`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "CompactValue<'a>", into = "CompactValue<'a>", bound(deserialize = "'de: 'a"))]
 pub struct ColumnValue<'a> {
     pub key: ValueKey<'a>,
     /// The result of [`normalize_facet_text`], with a timestamp in UTC. Empty for a JSON number.
     pub normalized: &'a str,
     /// The spelling in the document. Empty for a JSON number.
     pub original: &'a str,
+}
+
+/// A [`ColumnValue`] in a message, which has each text once.
+#[derive(Serialize, Deserialize)]
+struct CompactValue<'a> {
+    number: Option<Number>,
+    normalized: &'a str,
+    /// Absent if it equals `normalized`.
+    original: Option<&'a str>,
+}
+
+impl<'a> From<ColumnValue<'a>> for CompactValue<'a> {
+    fn from(ColumnValue { key, normalized, original }: ColumnValue<'a>) -> Self {
+        let number = if let ValueKey::Number(number) = key { Some(number) } else { None };
+        Self { number, normalized, original: (original != normalized).then_some(original) }
+    }
+}
+
+impl<'a> From<CompactValue<'a>> for ColumnValue<'a> {
+    fn from(CompactValue { number, normalized, original }: CompactValue<'a>) -> Self {
+        let key = number.map_or(ValueKey::String(normalized), ValueKey::Number);
+        Self { key, normalized, original: original.unwrap_or(normalized) }
+    }
 }
 
 impl<'a> ColumnValue<'a> {

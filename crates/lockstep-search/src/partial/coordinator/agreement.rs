@@ -7,6 +7,14 @@ use lockstep_types::ShardId;
 
 use crate::ranking::{Assumption, DecisionKey};
 
+/// What becomes of the answers of a partition that assumed a wrong outcome.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Correction {
+    /// The right plan has no match there.
+    Empty,
+    Repeat,
+}
+
 #[derive(Default)]
 pub(super) struct Agreement {
     /// The outcomes that the whole index gives.
@@ -29,9 +37,10 @@ impl Agreement {
         self.assumptions.len() == partition_count
     }
 
-    /// Finds every outcome that the counts so far determine. Returns the shards that assumed another,
-    /// and forgets their assumptions. Each round settles at least one more stage.
-    pub fn remove_wrong_shards(&mut self, partition_count: usize) -> Vec<ShardId> {
+    /// Finds every outcome that the counts so far determine. Returns the shards that assumed another.
+    /// Each round settles at least one more stage.
+    pub fn verify_assumptions(&mut self, partition_count: usize) -> BTreeMap<ShardId, Correction> {
+        let mut corrections = BTreeMap::new();
         let keys = self.assumptions.values().flatten().map(|it| it.key);
         let stages = keys.filter(|it| !self.outcomes.contains_key(it)).map(|(stage, _)| stage);
         for stage in stages.sorted().dedup() {
@@ -54,11 +63,21 @@ impl Agreement {
                     self.outcomes.entry(key).or_insert(rule.apply(&sums));
                 }
             }
+            for (shard, assumptions) in &mut self.assumptions {
+                let mut wrong = assumptions.iter().filter(|it| is_wrong(it, &self.outcomes));
+                if wrong.next().is_some_and(|it| it.is_empty_otherwise) {
+                    assumptions.clear();
+                    corrections.insert(*shard, Correction::Empty);
+                }
+            }
         }
-        let is_wrong =
-            |it: &Assumption| self.outcomes.get(&it.key).is_some_and(|known| *known != it.outcome);
-        let wrong =
-            self.assumptions.extract_if(.., |_, assumptions| assumptions.iter().any(is_wrong));
-        wrong.map(|(shard, _)| shard).collect()
+        let has_error = |_: &_, all: &mut Vec<_>| all.iter().any(|it| is_wrong(it, &self.outcomes));
+        let wrong = self.assumptions.extract_if(.., has_error);
+        corrections.extend(wrong.map(|(shard, _)| (shard, Correction::Repeat)));
+        corrections
     }
+}
+
+fn is_wrong(assumption: &Assumption, outcomes: &BTreeMap<DecisionKey, u64>) -> bool {
+    outcomes.get(&assumption.key).is_some_and(|outcome| *outcome != assumption.outcome)
 }

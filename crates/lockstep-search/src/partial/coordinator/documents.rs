@@ -38,9 +38,9 @@ pub(super) fn merge_listings(
         let Some(parts) = inquiry.ask_shards::<PartialListing>(&shards, &[], &question)? else {
             return Ok(());
         };
-        let total = parts.iter().map(|part| part.total).sum();
-        let remaining_count = parts.iter().map(|part| part.remaining_count).sum();
-        let windows = parts.into_iter().zip(&shards).map(|(part, &shard)| Window {
+        let total = parts.iter().map(|(_, part)| part.total).sum();
+        let remaining_count = parts.iter().map(|(_, part)| part.remaining_count).sum();
+        let windows = parts.into_iter().map(|(shard, part)| Window {
             start: part.start,
             is_truncated: part.start + part.documents.len() < part.remaining_count,
             items: part.documents.into_iter().map(|document| (document, shard)).collect(),
@@ -64,8 +64,8 @@ pub(super) fn merge_listings(
     for (shard, documents) in unrendered {
         let sequences = documents.iter().map(|document| document.sequence).collect();
         let question = Question::Documents { index_uid, request: request.clone(), sequences };
-        let answers = inquiry.ask_shards::<Vec<&Bytes>>(&[shard], &[], &question)?;
-        for (document, json) in documents.into_iter().zip(answers.into_iter().flatten().flatten()) {
+        let answers = inquiry.ask_for_items::<&Bytes>(&[shard], &[], &question)?;
+        for (document, json) in documents.into_iter().zip(answers.into_iter().flatten()) {
             document.json = Some(json);
         }
     }
@@ -94,10 +94,10 @@ fn resolve_ids(
     let mut existing_ids = BTreeSet::new();
     if !ids.is_empty() {
         let question = Question::ExistingIds { index_uid, ids };
-        let Some(lists) = inquiry.ask_shards::<Vec<&str>>(shards, &[], &question)? else {
+        let Some(ids) = inquiry.ask_for_items::<&str>(shards, &[], &question)? else {
             return Ok(None);
         };
-        existing_ids.extend(lists.into_iter().flatten());
+        existing_ids.extend(ids);
     }
     let ids = split_ids(text, |id| existing_ids.contains(id))?;
     Ok(Some(ids.into_iter().map(str::to_owned).collect()))

@@ -9,7 +9,7 @@ use lockstep_index::IndexView;
 use lockstep_types::{ApiError, ShardId};
 use serde::Deserialize;
 
-use super::agreement::Agreement;
+use super::agreement::{Agreement, Correction};
 use crate::partial::messages::{
     Answers, Call, CalledQuery, Question, create_protocol_error, decode_message, encode_call,
     encode_message,
@@ -23,7 +23,8 @@ struct AskedQuestion {
 }
 
 struct StoredAnswer {
-    result: Result<Bytes, ApiError>,
+    /// `None` if the question has no match in the shard.
+    result: Result<Option<Bytes>, ApiError>,
     text_ids: Vec<usize>,
 }
 
@@ -47,7 +48,7 @@ impl Exchange {
             let questions =
                 questions.ok_or_else(|| create_protocol_error("the reply is for another call"))?;
             for (AskedQuestion { bytes, text_ids }, answer) in questions.into_iter().zip(answers) {
-                let result = answer.map(|answer| reply.slice_ref(answer));
+                let result = answer.map(|answer| Some(reply.slice_ref(answer)));
                 self.answers
                     .entry(shard)
                     .or_default()
@@ -63,9 +64,16 @@ impl Exchange {
             return Err(create_protocol_error(format!("the reply of shard {shard} is missing")));
         }
         for (text_id, (agreement, partition_count)) in &mut self.agreements {
-            for shard in agreement.remove_wrong_shards(*partition_count) {
-                let answers = self.answers.entry(shard).or_default();
-                answers.retain(|_, answer| !answer.text_ids.contains(text_id));
+            for (shard, correction) in agreement.verify_assumptions(*partition_count) {
+                self.answers.entry(shard).or_default().retain(|_, answer| {
+                    let is_empty = correction == Correction::Empty
+                        && !answer.text_ids.is_empty()
+                        && answer.text_ids.iter().all(|other| other == text_id);
+                    if is_empty {
+                        answer.result = Ok(None);
+                    }
+                    is_empty || !answer.text_ids.contains(text_id)
+                });
             }
         }
         Ok(())
@@ -129,13 +137,13 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Returns the answer of each of `shards`, or `None` until all have given a valid one. `question`
-    /// names the queries at `positions`.
+    /// names the queries at `positions`. A shard in which these have no match may be left out.
     pub fn ask_shards<T: Deserialize<'a>>(
         &mut self,
         shards: &[ShardId],
         positions: &[usize],
         question: &Question<'_>,
-    ) -> Result<Option<Vec<T>>, ApiError> {
+    ) -> Result<Option<Vec<(ShardId, T)>>, ApiError> {
         let is_planned = !matches!(question, Question::Search { .. } | Question::FacetPaths { .. });
         let planned = positions.iter().map(|position| self.queries[position]);
         let planned = planned.filter(|(query, _)| is_planned && list_shards(query.index).len() > 1);
@@ -143,7 +151,9 @@ impl<'a> Inquiry<'a> {
         let (bytes, mut answers) = (encode_message(question), Vec::with_capacity(shards.len()));
         for shard in shards {
             match self.exchange.answers.get(shard).and_then(|answers| answers.get(&bytes)) {
-                Some(answer) => answers.push(answer.result.as_ref().map_err(ApiError::clone)?),
+                Some(answer) => {
+                    answers.push((*shard, answer.result.as_ref().map_err(ApiError::clone)?))
+                }
                 None => {
                     let call = self.calls.entry(*shard).or_default();
                     call.positions.extend(positions);
@@ -159,7 +169,20 @@ impl<'a> Inquiry<'a> {
             self.has_placeholders = true;
             return Ok(None);
         }
-        answers.into_iter().map(|answer| decode_message(answer)).collect::<Result<_, _>>().map(Some)
+        let answers = answers.into_iter().filter_map(|(shard, it)| Some((shard, it.as_ref()?)));
+        let answers = answers.map(|(shard, answer)| Ok((shard, decode_message(answer)?)));
+        answers.collect::<Result<_, _>>().map(Some)
+    }
+
+    /// Like [`Self::ask_shards`], for answers that are lists. Returns their concatenation.
+    pub fn ask_for_items<T: Deserialize<'a>>(
+        &mut self,
+        shards: &[ShardId],
+        positions: &[usize],
+        question: &Question<'_>,
+    ) -> Result<Option<Vec<T>>, ApiError> {
+        let lists = self.ask_shards::<Vec<T>>(shards, positions, question)?;
+        Ok(lists.map(|lists| lists.into_iter().flat_map(|(_, items)| items).collect()))
     }
 
     /// Returns `None` if the pass has needed no placeholder.

@@ -72,7 +72,7 @@ impl<'a> Executor<'a> for RemoteExecutor<'a> {
         let shards @ [_] = &list_shards(index)[..] else { return Ok(None) };
         let answers =
             self.get_inquiry().ask_shards(shards, &[position], &Question::Search { position })?;
-        let response: Option<Response> = answers.and_then(|mut it| it.pop());
+        let response: Option<Response> = answers.and_then(|mut it| Some(it.pop()?.1));
         output.extend_from_slice(response.as_ref().map_or(b"{}", |it| it.json));
         check_response_size(output)?;
         Ok(Some(response.and_then(|mut it| it.summaries.pop()).unwrap_or_default()))
@@ -87,12 +87,12 @@ impl<'a> Executor<'a> for RemoteExecutor<'a> {
             return resolve_facet_paths(index, patterns, &request.restrictions, self.work);
         }
         let question = Question::FacetPaths { position, patterns: patterns.into() };
-        let lists: Option<Vec<Vec<&str>>> =
-            self.get_inquiry().ask_shards(&list_shards(index), &[position], &question)?;
-        if lists.is_none() {
+        let paths =
+            self.get_inquiry().ask_for_items(&list_shards(index), &[position], &question)?;
+        if paths.is_none() {
             self.merger.postpone_request(position);
         }
-        Ok(BTreeSet::from_iter(lists.into_iter().flatten().flatten()).into_iter().collect())
+        Ok(BTreeSet::from_iter(paths.into_iter().flatten()).into_iter().collect())
     }
 
     fn run_query(

@@ -89,7 +89,7 @@ pub(super) fn merge_facets<'a>(
             let answers =
                 inquiry.ask_shards(&shards, positions, &Question::Facets(question.clone()))?;
             is_complete &= answers.is_some();
-            for (answer, &shard) in answers.into_iter().flatten().zip(&shards) {
+            for (shard, answer) in answers.into_iter().flatten() {
                 match answer {
                     PartialFacets::Counts(facets) => {
                         parts.push(CountedPart { shard, question: question.clone(), facets })
@@ -173,11 +173,9 @@ fn count_overlaps<'v>(
     for CountedPart { shard, question, .. } in parts {
         let facets = FacetsQuestion { facets: vec![facet], ..question.clone() };
         let overlaps = Question::Overlaps { facets, values: values.clone() };
-        let answers: Option<Vec<Vec<u64>>> =
-            inquiry.ask_shards(&[*shard], &question.matches.positions, &overlaps)?;
-        sums.iter_mut()
-            .zip(answers.iter().flatten().flatten())
-            .for_each(|(sum, count)| *sum += count);
+        let answers =
+            inquiry.ask_for_items::<u64>(&[*shard], &question.matches.positions, &overlaps)?;
+        sums.iter_mut().zip(answers.iter().flatten()).for_each(|(sum, count)| *sum += count);
     }
     Ok(values.into_iter().zip(sums).collect())
 }

@@ -152,16 +152,16 @@ impl<'a> HitMerger<'a> {
             self.postponed.insert(position);
             return Ok(None);
         };
-        let store_details = |(answer, shard): (PartialHits<'a>, &ShardId)| {
+        let store_details = |(shard, answer): (ShardId, PartialHits<'a>)| {
             let PartialHits { hits, total_hits, is_degraded, may_have_several_values } = answer;
             let hits = hits.into_iter().map(|(mut hit, details)| {
-                (hit.segment, hit.ordinal) = (*shard as usize, self.details.len() as u32);
+                (hit.segment, hit.ordinal) = (shard as usize, self.details.len() as u32);
                 self.details.push(details);
                 hit
             });
             MergedHits { hits: hits.collect(), total_hits, is_degraded, may_have_several_values }
         };
-        Ok(Some(answers.into_iter().zip(shards).map(store_details).collect()))
+        Ok(Some(answers.into_iter().map(store_details).collect()))
     }
 
     /// Answers `question` for the whole index. Each partition ranks and counts only a little more
@@ -233,9 +233,8 @@ impl<'a> HitMerger<'a> {
         for ((position, shard), hits) in unrendered {
             let question =
                 Question::Render { position, hits: hits.iter().copied().cloned().collect() };
-            let answers: Option<Vec<Vec<&Bytes>>> =
-                self.inquiry.ask_shards(&[shard], &[position], &question)?;
-            for (hit, json) in hits.iter().zip(answers.into_iter().flatten().flatten()) {
+            let answers = self.inquiry.ask_for_items::<&Bytes>(&[shard], &[position], &question)?;
+            for (hit, json) in hits.iter().zip(answers.into_iter().flatten()) {
                 self.details[hit.ordinal as usize].json = Some(json);
             }
         }
@@ -264,10 +263,10 @@ pub(super) fn count_groups(
     question: CountQuestion<'_>,
 ) -> Result<usize, ApiError> {
     let (positions, max_count) = (question.matches.positions.clone(), question.max_count);
-    let parts: Option<Vec<PartialCount>> =
+    let parts: Option<Vec<(_, PartialCount)>> =
         inquiry.ask_shards(&list_shards(query.index), &positions, &Question::Count(question))?;
-    let groups: HashSet<_> = parts.iter().flatten().flat_map(|part| &part.groups).collect();
-    let exclusive_count: usize = parts.iter().flatten().map(|part| part.exclusive_count).sum();
+    let groups: HashSet<_> = parts.iter().flatten().flat_map(|(_, part)| &part.groups).collect();
+    let exclusive_count: usize = parts.iter().flatten().map(|(_, part)| part.exclusive_count).sum();
     Ok(max_count.min(exclusive_count + groups.len()))
 }
 

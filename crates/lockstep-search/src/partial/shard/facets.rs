@@ -82,7 +82,7 @@ fn create_counter<'a: 'm, 'm>(
 }
 
 fn estimate_value_bytes(value: ColumnValue<'_>) -> usize {
-    VALUE_BYTES + 2 * value.normalized.len() + value.original.len()
+    VALUE_BYTES + value.normalized.len() + value.original.len()
 }
 
 pub(super) fn count_facets<'a>(

@@ -90,6 +90,8 @@ pub(crate) struct Assumption {
     pub rule: DecisionRule,
     pub counts: Counts,
     pub outcome: u64,
+    /// Under any other outcome the partition has no match, and nothing to count in later stages.
+    pub is_empty_otherwise: bool,
 }
 
 #[derive(Default)]
@@ -157,6 +159,23 @@ impl Decider {
         Ok(self.decide(key, rule, || Ok(smallvec![count()? as u64]))? == 0)
     }
 
+    /// If the outcome of `key` is only assumed, sets [`Assumption::is_empty_otherwise`] to the result of
+    /// `check_empty`.
+    #[inline]
+    pub(super) fn describe_other_outcome<E>(
+        &self,
+        key: DecisionKey,
+        check_empty: impl FnOnce() -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let Some(Partition { assumptions, .. }) = self.0.as_deref() else { return Ok(()) };
+        let index = assumptions.borrow().iter().position(|assumption| assumption.key == key);
+        if let Some(index) = index {
+            let is_empty = check_empty()?;
+            assumptions.borrow_mut()[index].is_empty_otherwise = is_empty;
+        }
+        Ok(())
+    }
+
     /// Sets the stage of [`Self::create_candidate_key`].
     #[inline]
     pub(super) fn begin_candidate_stage(&self, stage: Stage) {
@@ -183,7 +202,13 @@ impl Partition {
     fn assume_outcome(&self, key: DecisionKey, rule: DecisionRule, counts: Counts) -> u64 {
         let estimates = counts.iter().map(|count| count * self.partition_count);
         let outcome = rule.apply(&Counts::from_iter(estimates));
-        self.assumptions.borrow_mut().push(Assumption { key, rule, counts, outcome });
+        self.assumptions.borrow_mut().push(Assumption {
+            key,
+            rule,
+            counts,
+            outcome,
+            is_empty_otherwise: false,
+        });
         outcome
     }
 }

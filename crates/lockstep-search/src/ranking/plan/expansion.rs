@@ -13,12 +13,17 @@ pub(crate) fn expand_alternatives(alternatives: &[Alternative], sets: &mut [Sour
     expand_in_data_keys(alternatives, sets);
 }
 
+/// Whether an expansion may read stored documents, of which the whole index may have too many.
+pub(super) fn has_candidate_limits(sets: &[SourceSet<'_>]) -> bool {
+    sets.first().is_some_and(|set| set.nested_scalars.patterns.is_some())
+}
+
 /// Like [`expand_alternatives`], but skips those whose [`crate::query::Coverage::neighbors`] occur nowhere.
 /// The alternatives with neighbors are the last.
 pub(super) fn expand_with_neighbors(alternatives: &[Alternative], sets: &mut [SourceSet<'_>]) {
-    // With `attributesToSearchOn`, even a match that lacks its neighbors counts against the limits on
-    // candidates, and these must not depend on which partition has the neighbors.
-    if sets.first().is_some_and(|set| set.nested_scalars.patterns.is_some()) {
+    // Even a match that lacks its neighbors counts against the limits, and these must not depend on
+    // which partition has the neighbors.
+    if has_candidate_limits(sets) {
         return expand_alternatives(alternatives, sets);
     }
     let (independent, dependent) =

@@ -12,7 +12,7 @@ use lockstep_types::{WorkContext, WorkError};
 use smallvec::smallvec;
 
 use super::decisions::{Counts, Decider, DecisionRule, MIN_MATCH_COUNT, Stage, get_rarity_limit};
-use super::expansion::{expand_alternatives, expand_with_neighbors};
+use super::expansion::{expand_alternatives, expand_with_neighbors, has_candidate_limits};
 use super::match_rule::MatchRule;
 use super::negations::intersect_negations;
 use super::sources::{Source, SourceSet};
@@ -260,6 +260,14 @@ impl<'a> MatchSet<'a> {
                     rule: MatchRule { term_count: 1, required_terms: 1, max_missing_count: 0 },
                     ..this
                 });
+            } else if !text.has_separate_word() && !has_candidate_limits(&this.sets) {
+                // Most partitions lack a number that exists. This saves them a second round.
+                decider.describe_other_outcome((Stage::PartNumber, 0), || {
+                    expand_alternatives(others, &mut this.sets);
+                    counter
+                        .count_union(&this.sets, 1, |set| set.collect_union(|_| true))
+                        .map(|it| it == 0)
+                })?;
             }
             this.sets.iter_mut().for_each(|set| set.sources.clear());
         }
