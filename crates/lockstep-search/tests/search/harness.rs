@@ -17,6 +17,19 @@ fn list_cluster_shards() -> Vec<Range<ShardId>> {
     sizes.map(|size| if size == 1 { 1..2 } else { 0..size }).collect()
 }
 
+/// Creates a cluster below `directory`, which partitions new indexes over `shards`.
+pub fn create_cluster(
+    directory: &Path,
+    shards: Range<ShardId>,
+    options: &EngineOptions,
+) -> Mutex<LocalShards> {
+    let directory = directory.join(format!("cluster-{}", shards.len()));
+    let options = EngineOptions { indexing_thread_count: 1, ..options.clone() };
+    let mut cluster = LocalShards::create(&directory, options, shards.end).unwrap();
+    cluster.default_placement = Placement::from_shards(&shards.collect()).unwrap();
+    Mutex::new(cluster)
+}
+
 pub struct TestEngine {
     pub engine: Engine,
     /// They get the same tasks as `engine`.
@@ -33,15 +46,9 @@ impl TestEngine {
 
     pub fn with_options(directory: Option<&Path>, options: EngineOptions) -> Self {
         let temporary_directory = tempfile::tempdir().unwrap();
-        let create_cluster = |shards: Range<ShardId>| {
-            let directory = temporary_directory.path().join(format!("cluster-{}", shards.len()));
-            let options = EngineOptions { indexing_thread_count: 1, ..options.clone() };
-            let mut cluster = LocalShards::create(&directory, options, shards.end).unwrap();
-            cluster.default_placement = Placement::from_shards(&shards.collect()).unwrap();
-            Mutex::new(cluster)
-        };
         let layouts =
             list_cluster_shards().into_iter().filter(|_| cfg!(test) && directory.is_none());
+        let create_cluster = |shards| create_cluster(temporary_directory.path(), shards, &options);
         let clusters = layouts.map(create_cluster).collect();
         let engine =
             Engine::open(directory.unwrap_or(&temporary_directory.path().join("node")), options)

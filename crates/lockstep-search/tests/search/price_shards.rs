@@ -4,7 +4,7 @@ use lockstep_search::{MultiSearchRequest, ReadRequest};
 use lockstep_types::{ErrorCode, Placement};
 use serde_json::json;
 
-use crate::harness::TestEngine;
+use crate::harness::{TestEngine, create_cluster};
 use crate::sharded::{read_one_node, read_shards};
 
 #[test]
@@ -19,8 +19,9 @@ fn lists_apply_only_if_both_indexes_are_whole_on_one_shard() {
         ([&partitioned, &second], false),
         ([&partitioned, &partitioned], false),
     ] {
+        let directory = tempfile::tempdir().unwrap();
         let mut engine = TestEngine::open(None);
-        engine.clusters = vec![engine.clusters.remove(1)];
+        engine.clusters = vec![create_cluster(directory.path(), 0..2, &Default::default())];
         let new_placements = &mut engine.clusters[0].get_mut().unwrap().new_placements;
         new_placements.extend(
             ["parts", "prices"].map(str::to_owned).into_iter().zip(placements.map(Clone::clone)),

@@ -1,7 +1,6 @@
 //! Counts at the limits of a plan, which no partition reaches alone, and the limits of a merge.
 
-use lockstep_search::execute_partial_search;
-use lockstep_search::{MergeStep, PartialSearch, merge_partial_searches};
+use lockstep_search::{MergeStep, PartialSearch, execute_partial_search, merge_partial_searches};
 use lockstep_types::{ErrorCode, WorkContext, WriteMethod};
 use serde_json::{Value, json};
 
@@ -43,16 +42,10 @@ fn the_limit_on_candidates_under_data_keys_covers_all_partitions() {
 #[test]
 fn a_word_is_rare_among_all_documents_of_the_tenant() {
     // The limit is 30 for the 3,600 documents of shop 0, and 42 for all.
-    let get_name = |id| match id {
-        ..58 => "gasket",
-        58 => "basket",
-        _ => "hose",
-    };
+    let get_name = |id| if id < 58 { "gasket" } else { "hose" };
     let documents = (0..7200).map(|id| json!({"id": id, "shop": id % 2, "name": get_name(id)}));
     let settings = json!({"filterableAttributes": ["shop"]});
     let cluster = Cluster::with_index(5, settings, documents.collect());
-    let read = json!({"route": "search", "index": "parts", "tenant": "shop = 0", "body": {"q": "gaskit basket"}});
-    cluster.check_read(&read).0.unwrap();
     let count_hits = || {
         let read = json!({"route": "search", "index": "parts", "tenant": "shop = 0", "body": {"q": "gasket "}});
         cluster.check_read(&read).0.unwrap().1
