@@ -49,6 +49,7 @@ matches than that. The slowest tenth of text searches takes 29% of their time, h
 | All of these | **6.1% of the mix** (0.932-0.945); 6-7% of word searches, 12% with facets, 2% of pages, and nothing for complete part numbers |
 | Highlighting: a part number is tokenized only if it has the letters and nonzero digits of a code of the query, and an array or object without a match is copied in one pass | 16% of the storefront mix, and 19% of its keystrokes. Formatting was 42% of that mix, and part numbers 13% |
 | With facets, the matches above `rankingScoreThreshold` go into a bitset instead of the heap of hits | One letter on 2 million listings: 1,390 to 94 ms in the mean, and 181 at most. What remains is scoring each match |
+| Counting the groups under `distinct` skips a document whose code was seen, after a segment's first 2,048 matches. From the first match on, it cost ordinary `distinct` searches up to 30%; now 0-4%. The groups of a facet value are radix sorted | Facets without text on 2 million listings: 735 to 162 ms under the brand, and 283 to 225 ms under the price |
 | A row table of 24 fields instead of 16 | Nothing on these schemas, which have fewer. A prototype gained 9-16% on a storefront with more |
 
 ## Tried and left out
@@ -66,8 +67,8 @@ matches than that. The slowest tenth of text searches takes 29% of their time, h
 
 ## Not solved
 
-`distinct` with facets and no text reads the values of every document: 260 ms for a price and 700 ms for the brand, on 2
-million listings.
+`distinct` with facets and no text still reads every document's group and facet values, at 80-110 ns for each. The target of 20 ms
+needs stored counts of groups. A facet search on a unique attribute tests every value, because columns have no index of words.
 
 A restarted node still begins with empty caches. On those listings, requests 1-200 take 1,405 µs, the next 800 take 1,151, the
 next 3,000 take 846, and later ones 806 (one run each). That is half a core-second in all, so by extrapolation six at 24 million

@@ -1,6 +1,7 @@
 //! The groups that have each value of a facet, under `distinct`.
 
 use croaring::Bitmap;
+use lockstep_index::text::radix_sort_by_key;
 
 /// Inserting in random order into many bitmaps misses the cache each time, so groups wait in a list
 /// for each value. This bounds the memory of the lists.
@@ -28,7 +29,8 @@ impl GroupSets {
     fn insert_pending(&mut self) {
         self.sets.resize_with(self.pending.len(), Bitmap::new);
         for (set, pending) in self.sets.iter_mut().zip(&mut self.pending) {
-            pending.sort_unstable();
+            radix_sort_by_key(pending, |&group| group);
+            pending.dedup();
             set.add_many(&std::mem::take(pending));
         }
         self.pending_count = 0;

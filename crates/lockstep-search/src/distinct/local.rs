@@ -301,10 +301,14 @@ impl<'a> Groups<'a> {
         (seen_values, sequences): (&HashSet<u128>, &[u64]),
         max_count: usize,
     ) -> Result<(usize, HashSet<u128>), WorkError> {
-        let sequences: HashSet<_> = sequences.iter().collect();
+        let sequences: &HashSet<_> = &sequences.iter().collect();
         let segments = self.index.segments().iter().zip(matches).enumerate();
         let documents = segments.map(|(number, (segment, matches))| {
-            matches.get_documents().iter().map(move |it| (segment.get_sequence(it), number, it))
+            let accept = |ordinal| !sequences.contains(&segment.get_sequence(ordinal));
+            // Which repeats are omitted depends on the segments, so only uncharged values are.
+            let (documents, limit) = (matches.get_documents(), MIN_CHARGED_TEXT_BYTES as usize);
+            (self.fields[number].iterate_without_repeats(documents, limit, accept))
+                .map(move |it| (segment.get_sequence(it), number, it))
         });
         let (mut lone_count, mut groups) = (0, HashSet::default());
         for batch in &documents.kmerge().chunks(PREFETCH_BATCH_LENGTH) {
@@ -314,7 +318,7 @@ impl<'a> Groups<'a> {
                 let ordinals = batch.iter().filter(|it| it.1 == number).map(|it| it.2);
                 field.prefetch_values(&Vec::from_iter(ordinals));
             }
-            for &(_, number, ordinal) in batch.iter().filter(|it| !sequences.contains(&it.0)) {
+            for &(_, number, ordinal) in &batch {
                 if lone_count + groups.len() == max_count {
                     return Ok((lone_count, groups));
                 }

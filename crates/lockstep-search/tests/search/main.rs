@@ -6,6 +6,7 @@ mod client;
 mod column_cases;
 mod column_model;
 mod column_properties;
+mod distinct_totals;
 mod element_properties;
 mod facet_cases;
 mod federation;

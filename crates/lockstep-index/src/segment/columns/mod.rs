@@ -30,6 +30,7 @@ pub(crate) mod layout;
 mod match_set;
 mod overlay;
 mod prices;
+mod repeats;
 pub(crate) mod rows;
 mod select;
 mod sort;
