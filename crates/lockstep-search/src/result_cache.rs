@@ -109,12 +109,11 @@ impl ResultCache {
             }
             _ => SmallVec::new(),
         };
-        let create_key = || {
-            let key = (get_cache_generation(), &queries[..]);
-            postcard::to_extend(&key, Vec::with_capacity(512)).ok()
-        };
-        let key = (!queries.is_empty()).then(create_key).flatten();
-        let Some(key) = key.filter(|key| key.len() <= MAX_KEY_BYTES && self.record_key(key)) else {
+        // Serialization stops at the end of the buffer, because each query repeats a token's filter.
+        let mut buffer = [0; MAX_KEY_BYTES];
+        let key = (!queries.is_empty()).then(|| (get_cache_generation(), &queries[..]));
+        let key = key.and_then(|key| postcard::to_slice(&key, &mut buffer).ok());
+        let Some(key) = key.filter(|key| self.record_key(key)) else {
             return request.execute(version, work, output);
         };
 
@@ -171,7 +170,7 @@ impl ResultCache {
         is_repeated
     }
 
-    fn insert_entry(&self, key: Vec<u8>, results: Vec<QueryResult>) {
+    fn insert_entry(&self, key: &[u8], results: Vec<QueryResult>) {
         let result_sizes = results.iter().map(|result| result.json.len() + RESULT_OVERHEAD_BYTES);
         let size_bytes = (key.len() + result_sizes.sum::<usize>()) as u64;
         if let Some(_reservation) = self.budget.try_reserve(size_bytes) {
