@@ -151,7 +151,7 @@ impl<'a> SegmentFilter<'a> {
 
     /// Adds the lanes that the conditions read to `lanes`.
     pub(super) fn list_lanes(&self, mut lanes: LaneSet) -> LaneSet {
-        self.root.expression.visit_paths(&mut |path| lanes.add_condition_path(self.segment, path));
+        self.root.expression.visit_paths(&mut |path| lanes.add_priced_path(self.segment, path));
         lanes
     }
 

@@ -50,7 +50,8 @@ pub fn select_matches<'a>(
     let output_lanes = outputs.list_lanes(segment);
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
-    let is_dense = plan.row_count > max_row_count;
+    // No range table counts effective prices, and rows test them faster than bitmaps do.
+    let is_dense = plan.row_count > max_row_count && !plan.scans_prices();
     if let ([node], None, true) =
         (conjuncts, text, plan.row_count * RANGE_TABLE_RATIO > plan.document_count)
         && let Operation::Leaf(leaf) = &node.operation
@@ -126,7 +127,7 @@ fn select_rows<'a>(
 fn list_lanes(segment: &SegmentView, tests: &[&Node]) -> LaneSet {
     let mut lanes = LaneSet::default();
     for node in tests {
-        node.expression.visit_paths(&mut |path| lanes.add_condition_path(segment, path));
+        node.expression.visit_paths(&mut |path| lanes.add_priced_path(segment, path));
     }
     lanes
 }
@@ -212,6 +213,13 @@ impl<'p, 'f> RowPlan<'p, 'f> {
         plan
     }
 
+    /// Whether the rows of all documents are tested for an effective price.
+    fn scans_prices(&self) -> bool {
+        let prefers_scan =
+            |node: &&Node| matches!(&node.operation, Operation::Price(it) if it.prefers_scan());
+        self.text.is_none() && self.drivers.is_empty() && self.tests.iter().any(prefers_scan)
+    }
+
     /// Chooses the condition with the fewest rows to gather, among those that repeat.
     fn choose_first_driver(&mut self) {
         let candidates = Vec::from_iter(self.tests.iter().copied().filter(|node| {
@@ -278,7 +286,7 @@ impl<'p, 'f> RowPlan<'p, 'f> {
             return is_large.then(|| (column.compute_posting_key(code), true));
         }
         let posting_count: f64 = self.drivers.iter().map(|node| self.count_postings(node)).sum();
-        if self.text.is_none() && posting_count < MIN_CACHED_POSTING_COUNT {
+        if self.text.is_none() && posting_count < MIN_CACHED_POSTING_COUNT && !self.scans_prices() {
             return None;
         }
         let base = self.text.filter(|_| self.text_count.is_some()).and_then(TextMatches::get_base);

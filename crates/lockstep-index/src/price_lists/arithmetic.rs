@@ -50,7 +50,7 @@ pub(super) fn multiply_price(price: f64, factor: f64, decimals: u8) -> f64 {
 }
 
 /// Both bounds are included, and may be infinite. It is empty if they are in descending order.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Interval {
     pub low: f64,
     pub high: f64,

@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
+use croaring::Bitmap;
+
 use super::FactorTable;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
@@ -25,11 +27,27 @@ pub(crate) struct NetPrice {
 }
 
 /// The net rows of one list in one segment of the price index.
-struct NetPart {
-    list_position: u8,
-    rows: ListRows,
+pub(crate) struct NetPart {
+    pub list_position: u8,
+    /// They include deleted ones.
+    pub rows: ListRows,
     /// Absent if every row is live.
     live: Option<Arc<LiveSet>>,
+}
+
+impl NetPart {
+    /// Iterates over the prefixes of the keys of the deleted rows.
+    pub fn iterate_deleted_prefixes(&self) -> impl Iterator<Item = u32> {
+        self.live.iter().flat_map(move |live| {
+            let deleted = Bitmap::from_range(self.rows.get_net_ordinals()).andnot(&live.bitmap);
+            let is_deleted = move |&position: &usize| {
+                deleted.contains(self.rows.get_net_entry(position).ordinal)
+            };
+            (0..self.rows.get_net_count())
+                .filter(is_deleted)
+                .map(move |it| self.rows.get_prefix(it))
+        })
+    }
 }
 
 pub(crate) struct Contract {
@@ -100,9 +118,8 @@ impl Contract {
         self.price_index.settings().price_list_format.as_ref().expect("the caller has checked it")
     }
 
-    /// The rows include deleted ones.
-    pub fn iterate_net_rows(&self) -> impl ExactSizeIterator<Item = &ListRows> {
-        self.net_parts.iter().map(|part| &part.rows)
+    pub fn get_net_parts(&self) -> &[NetPart] {
+        &self.net_parts
     }
 
     /// Calls `visit` with the index in `ordinals` of each document of a catalog's `section` that has

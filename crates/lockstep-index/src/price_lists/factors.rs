@@ -123,6 +123,11 @@ impl FactorTable {
         self.rows.len()
     }
 
+    /// Whether a list before `list_position` has a row.
+    pub fn has_earlier_row(&self, list_position: u8) -> bool {
+        self.rows.first().is_some_and(|row| row.list_position < list_position)
+    }
+
     /// Whether a row has the group attribute at the position `attribute`.
     pub fn reads_attribute(&self, attribute: usize) -> bool {
         self.attribute_mask & get_attribute_bit(attribute) != 0

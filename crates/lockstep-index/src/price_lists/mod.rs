@@ -10,5 +10,5 @@ mod factors;
 mod view;
 
 pub(crate) use arithmetic::{FactorBounds, Interval};
-pub(crate) use contract::{Contract, NetPrice};
+pub(crate) use contract::{Contract, NetPart, NetPrice};
 pub(crate) use factors::{FactorTable, RowRank, ValueIds};

@@ -39,7 +39,7 @@ pub struct MatchOutputs<'a> {
 impl MatchOutputs<'_> {
     pub(crate) fn list_lanes(&self, segment: &SegmentView) -> LaneSet {
         let (mut lanes, paths) = (LaneSet::default(), self.facets.iter().map(|&(path, _)| path));
-        paths.chain(self.sort_path).for_each(|path| lanes.add_path(segment, path));
+        paths.chain(self.sort_path).for_each(|path| lanes.add_priced_path(segment, path));
         lanes
     }
 

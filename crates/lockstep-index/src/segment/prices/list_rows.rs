@@ -46,7 +46,7 @@ struct Layout {
     byte_count: usize,
     net_count: u32,
     net_ordinals: RangeInclusive<u32>,
-    /// The hash of the prefixes and the prices, which a merge that drops no row keeps.
+    /// The hash of the keys and the prices, which a merge that drops no row keeps.
     net_hash: u128,
     /// Prices are stored times this, or as their bits if it is 0.
     price_multiplier: f64,
@@ -107,6 +107,7 @@ impl ListEntries {
             bytes.extend(key.check);
             bytes.extend(&encode_price(*price).to_le_bytes()[..price_bytes]);
             bytes.extend(&(ordinal - net_ordinals.start()).to_le_bytes()[..ordinal_bytes]);
+            hashed.extend(key.check);
             hashed.extend(price.to_le_bytes());
         }
         for entry in &*factors {
@@ -166,7 +167,7 @@ impl ListRows {
         self.layout.net_ordinals.clone()
     }
 
-    /// Equal for lists whose net rows have equal prefixes and prices.
+    /// Equal for lists whose net rows have equal keys and prices.
     pub fn get_net_hash(&self) -> u128 {
         self.layout.net_hash
     }

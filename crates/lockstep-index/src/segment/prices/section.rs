@@ -67,10 +67,14 @@ impl PriceSection {
     }
 
     #[inline]
-    pub fn get_key(&self, ordinal: u32) -> IdKey {
+    pub fn get_check(&self, ordinal: u32) -> [u8; IdKey::CHECK_BYTES] {
         assert!((ordinal as usize) < self.layout.key_count, "ordinal {ordinal} has no key");
-        let check = self.bytes[self.locate_check(ordinal)..].first_chunk();
-        IdKey { prefix: self.get_prefix(ordinal), check: *check.expect("the footer follows") }
+        *self.bytes[self.locate_check(ordinal)..].first_chunk().expect("the footer follows")
+    }
+
+    #[inline]
+    pub fn get_key(&self, ordinal: u32) -> IdKey {
+        IdKey { prefix: self.get_prefix(ordinal), check: self.get_check(ordinal) }
     }
 
     fn get_directory(&self) -> &[[u8; DIRECTORY_ENTRY_BYTES]] {

@@ -7,7 +7,9 @@
 
 mod condition;
 mod field;
+mod interval_test;
 mod net_candidates;
+mod net_estimates;
 mod segment_prices;
 mod top;
 

@@ -1,7 +1,7 @@
-//! The documents of a catalog's segment that may have a net row in one list, in 4 bytes each.
+//! The documents of a catalog's segment that have a net row in one list, in 4 bytes each.
 //!
-//! They include false matches of a key's prefix and the documents of deleted rows, so they derive
-//! from immutable bytes alone, and no update of either index invalidates them.
+//! They include deleted documents and the documents of deleted rows, so they derive from immutable
+//! bytes alone, and no update of either index invalidates them.
 
 use std::ops::RangeInclusive;
 
@@ -17,7 +17,7 @@ const MIN_CODED_PRICE: f64 = 1.0 / 65536.0;
 const PRICE_CODE_SHIFT: u32 = f64::MANTISSA_DIGITS - 1 - 10;
 
 /// Never descends as `price` ascends.
-fn encode_price(price: f64) -> u16 {
+pub(super) fn encode_price(price: f64) -> u16 {
     let distance = price.max(MIN_CODED_PRICE).to_bits() - MIN_CODED_PRICE.to_bits();
     (distance >> PRICE_CODE_SHIFT).min(u16::MAX.into()) as u16
 }
@@ -53,12 +53,20 @@ fn visit_pairs(segment: &SegmentView, rows: &ListRows, mut visit: impl FnMut(u32
 
 impl NetCandidates {
     pub(super) fn new(segment: &SegmentView, rows: &ListRows) -> Self {
-        let mut entries = Vec::new();
+        let (section, mut pairs) = (segment.get_price_section(), Vec::new());
+        visit_pairs(segment, rows, |ordinal, position| pairs.push((ordinal, position as u32)));
+        let mut entries = Vec::with_capacity(pairs.len());
         let mut page_starts = vec![0; (segment.document_count() >> PAGE_BITS) as usize + 2];
-        visit_pairs(segment, rows, |ordinal, position| {
-            entries.push((ordinal, encode_price(rows.get_net_entry(position).price)));
-            page_starts[(ordinal >> PAGE_BITS) as usize + 1] += 1;
-        });
+        for (index, &(ordinal, position)) in pairs.iter().enumerate() {
+            pairs
+                .get(index + PREFETCH_BATCH_LENGTH)
+                .inspect(|later| section.prefetch_check(later.0));
+            let entry = rows.get_net_entry(position as usize);
+            if entry.key.check == section.get_check(ordinal) {
+                entries.push((ordinal, encode_price(entry.price)));
+                page_starts[(ordinal >> PAGE_BITS) as usize + 1] += 1;
+            }
+        }
         (1..page_starts.len()).for_each(|page| page_starts[page] += page_starts[page - 1]);
         let mut ends = page_starts.clone();
         let [mut low_bits, mut price_codes] = [(); 2].map(|()| vec![0; entries.len()]);
@@ -80,6 +88,17 @@ impl NetCandidates {
             let positions = bounds[0] as usize..bounds[1] as usize;
             (page << PAGE_BITS, &self.low_bits[positions.clone()], &self.price_codes[positions])
         })
+    }
+
+    /// Calls `visit` with the ordinal and the price code of each entry.
+    #[inline]
+    pub(super) fn visit_entries(&self, mut visit: impl FnMut(u32, u16)) {
+        for (first, low_bits, codes) in self.iterate_pages() {
+            low_bits
+                .iter()
+                .zip(codes)
+                .for_each(|(&bits, &code)| visit(first | u32::from(bits), code));
+        }
     }
 
     /// `words` has a bit for each ordinal of every page.

@@ -4,15 +4,19 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use lockstep_codec::bitsets::contains_bit;
+use lockstep_codec::marks::gather_bits;
+use lockstep_codec::row_kernels::{count_set_bits, visit_set_bits};
 
 use super::NetCandidates;
+use super::net_estimates::NetEstimates;
 use crate::SegmentView;
-use crate::columns::rows::LaneFactors;
-use crate::price_lists::{Contract, Interval};
+use crate::columns::rows::{LaneFactors, create_mask};
+use crate::price_lists::{Contract, Interval, NetPart};
 
 /// Probing the net rows for this many documents costs as much as a bitset of the net candidates.
 const MAX_PROBED_COUNT: usize = 2048;
+/// Reading this many exact net prices costs as much as arranging the estimates of all.
+const MAX_UNESTIMATED_COUNT: usize = 1024;
 /// Matching this many documents by their values costs as much as matching the entries of the lanes.
 const MAX_MATCHED_COUNT: usize = 256;
 /// A larger segment lives long enough for each list to use its [`LaneFactors`] again.
@@ -25,22 +29,24 @@ pub(crate) struct SegmentPrices {
     candidates: OnceLock<Vec<Arc<NetCandidates>>>,
     candidate_bits: OnceLock<Vec<u64>>,
     probed_count: AtomicUsize,
+    net_estimates: OnceLock<NetEstimates>,
+    estimated_count: AtomicUsize,
     lane_factors: OnceLock<Option<Arc<LaneFactors>>>,
     matched_count: AtomicUsize,
 }
 
 impl SegmentPrices {
     pub fn new(contract: Arc<Contract>, has_column: bool) -> Self {
-        let (candidates, candidate_bits, probed_count, lane_factors, matched_count) =
-            Default::default();
         Self {
             contract,
             has_column,
-            candidates,
-            candidate_bits,
-            probed_count,
-            lane_factors,
-            matched_count,
+            candidates: OnceLock::new(),
+            candidate_bits: OnceLock::new(),
+            probed_count: 0.into(),
+            net_estimates: OnceLock::new(),
+            estimated_count: 0.into(),
+            lane_factors: OnceLock::new(),
+            matched_count: 0.into(),
         }
     }
 
@@ -49,12 +55,12 @@ impl SegmentPrices {
     }
 
     pub(super) fn has_net_rows(&self) -> bool {
-        self.contract.iterate_net_rows().len() > 0
+        !self.contract.get_net_parts().is_empty()
     }
 
     fn get_candidates(&self, segment: &SegmentView) -> &[Arc<NetCandidates>] {
         let cache = &segment.columns().caches.net_candidates;
-        let find_candidates = |rows: &crate::segment::prices::ListRows| {
+        let find_candidates = |NetPart { rows, .. }: &NetPart| {
             cache.get_or_compute(segment.document_count(), rows.get_net_hash(), || {
                 let candidates = NetCandidates::new(segment, rows);
                 let byte_count = candidates.count_bytes();
@@ -62,7 +68,7 @@ impl SegmentPrices {
             })
         };
         self.candidates
-            .get_or_init(|| self.contract.iterate_net_rows().map(find_candidates).collect())
+            .get_or_init(|| self.contract.get_net_parts().iter().map(find_candidates).collect())
     }
 
     /// Returns an upper bound on the length of [`Self::list_net_candidates`].
@@ -70,12 +76,19 @@ impl SegmentPrices {
         self.get_candidates(segment).iter().map(|it| it.count_ordinals(prices)).sum()
     }
 
-    /// Returns ascending documents, among them all with a net row whose price is in `prices`.
-    pub(super) fn list_net_candidates(&self, segment: &SegmentView, prices: Interval) -> Vec<u32> {
+    /// Returns ascending documents that satisfy `predicate`, among them all with a net row whose
+    /// price is in `prices`.
+    pub(super) fn list_net_candidates(
+        &self,
+        segment: &SegmentView,
+        prices: Interval,
+        predicate: impl Fn(u32) -> bool,
+    ) -> Vec<u32> {
         let mut ordinals = Vec::new();
         self.get_candidates(segment)
             .iter()
             .for_each(|it| it.append_ordinals(prices, &mut ordinals));
+        ordinals.retain(|&ordinal| predicate(ordinal));
         ordinals.sort_unstable();
         ordinals.dedup();
         ordinals
@@ -104,23 +117,54 @@ impl SegmentPrices {
         self.candidate_bits.get().map(Vec::as_slice)
     }
 
-    /// Calls `visit` with the index of each of `ordinals` that has a net row, and of few others.
-    /// An index may repeat.
+    /// Returns the part of `mask` that has every one of its `ordinals` with a net row, and few others.
+    pub(super) fn mark_net_candidates(
+        &self,
+        segment: &SegmentView,
+        ordinals: &[u32],
+        mask: &[u64],
+    ) -> Vec<u64> {
+        if let Some(words) = self.find_candidate_bits(segment, count_set_bits(mask)) {
+            let mut marks = gather_bits(words, ordinals);
+            marks.iter_mut().zip(mask).for_each(|(marks, mask)| *marks &= mask);
+            return marks;
+        }
+        let (mut marks, mut rows) = (vec![0; mask.len()], Vec::new());
+        if self.has_net_rows() {
+            visit_set_bits(mask, |row| rows.push(row));
+            let probed = Vec::from_iter(rows.iter().map(|&row| ordinals[row]));
+            self.contract.visit_net_prices(segment.get_price_section(), &probed, |index, _| {
+                marks[rows[index] / 64] |= 1 << (rows[index] % 64)
+            });
+        }
+        marks
+    }
+
+    /// Calls `visit` with the ascending index of each of `ordinals` that has a net row, and of few others.
     pub(super) fn visit_net_candidates(
         &self,
         segment: &SegmentView,
         ordinals: &[u32],
-        mut visit: impl FnMut(usize),
+        visit: impl FnMut(usize),
     ) {
-        let Some(words) = self.find_candidate_bits(segment, ordinals.len()) else {
-            let section = segment.get_price_section();
-            return self.contract.visit_net_prices(section, ordinals, |index, _| visit(index));
-        };
-        for (index, &ordinal) in ordinals.iter().enumerate() {
-            if contains_bit(words, ordinal) {
-                visit(index);
-            }
-        }
+        visit_set_bits(
+            &self.mark_net_candidates(segment, ordinals, &create_mask(ordinals.len())),
+            visit,
+        );
+    }
+
+    /// Returns `None` if reading the exact prices of `candidate_count` more net candidates is cheaper.
+    pub(super) fn find_net_estimates(
+        &self,
+        segment: &SegmentView,
+        candidate_count: usize,
+    ) -> Option<&NetEstimates> {
+        let estimated_count =
+            self.estimated_count.fetch_add(candidate_count, Relaxed) + candidate_count;
+        let bits = self.get_candidate_bits().filter(|_| estimated_count > MAX_UNESTIMATED_COUNT)?;
+        let create_estimates =
+            || NetEstimates::new(segment, &self.contract, self.get_candidates(segment), bits);
+        Some(self.net_estimates.get_or_init(create_estimates))
     }
 
     /// Returns `None` if a group attribute has no lane, or if matching `document_count` more

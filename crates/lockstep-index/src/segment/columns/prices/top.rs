@@ -3,13 +3,16 @@
 //! Both take two rounds. The first documents by stored price give a price that enough documents
 //! reach. The second round reads all documents that a factor or a net row may take to that price.
 
+use std::cell::LazyCell;
+
 use croaring::Bitmap;
 use itertools::Itertools;
 
 use super::PricedField;
 use super::field::Price;
+use super::interval_test::IntervalTest;
 use crate::columns::count::count_ordinals;
-use crate::columns::rows::RowMatches;
+use crate::columns::rows::{RowBlock, RowMatches};
 use crate::columns::*;
 use crate::price_lists::Interval;
 
@@ -18,8 +21,13 @@ const MIN_NARROWED_COUNT: usize = 32;
 const MIN_CANDIDATES_PER_RESULT: usize = 3;
 /// Fewer candidates probe the net rows themselves.
 const MAX_PROBING_COUNT: usize = 256;
-/// Finding a document among the candidates costs as much as testing this many of them in a bitset.
-const BITS_PER_SEARCH: usize = 16;
+/// Looking a document up among the candidates costs as much as testing this many of them in the
+/// bitset of the net candidates, and building that bitset as much as this many lookups.
+const DOCUMENTS_PER_LOOKUP: usize = 16;
+const ROWS_PER_LOOKUP: usize = 256;
+const MIN_LOOKUP_COUNT: usize = 512;
+/// All rounds for one posting of the first cost as much as gathering this many rows.
+const GATHERED_ROWS_PER_POSTING: f64 = 16.0;
 /// The first round of a facet reads this many times as many documents after too few distinct prices.
 const ROUND_GROWTH: usize = 4;
 
@@ -74,54 +82,98 @@ fn keep_first<'a>(entries: &mut Vec<(SortKey<'a>, u32)>, count: usize) -> Option
 }
 
 impl<'a> PricedField<'a> {
+    /// Returns the ascending `candidates` whose net price may be in `prices`, unless the documents
+    /// with such a price are too many to look each up.
+    fn look_up_net_members(
+        &self,
+        prices: Interval,
+        candidates: Candidates<'_>,
+    ) -> Option<Vec<u32>> {
+        let (Self { segment, prices: segment_prices, .. }, count) =
+            (self, candidates.count_documents());
+        if !segment_prices.has_net_rows() {
+            return Some(Vec::new());
+        } else if count <= MAX_PROBING_COUNT {
+            return None;
+        }
+        let max_count = match candidates {
+            Candidates::Documents(_) => count / DOCUMENTS_PER_LOOKUP,
+            Candidates::Rows(_) => count / ROWS_PER_LOOKUP,
+        };
+        (segment_prices.count_net_candidates(segment, prices) <= max_count + MIN_LOOKUP_COUNT).then(
+            || {
+                segment_prices.list_net_candidates(segment, prices, |ordinal| match candidates {
+                    Candidates::Documents(documents) => documents.contains(ordinal),
+                    Candidates::Rows(rows) => rows.contains(ordinal),
+                })
+            },
+        )
+    }
+
     /// Returns some of the `candidates`, among them all whose net price is in `prices`. They ascend.
     pub(super) fn list_net_members(
         &self,
         prices: Interval,
         candidates: Candidates<'_>,
     ) -> Vec<u32> {
-        let Self { segment, prices: segment_prices, .. } = *self;
-        let count = candidates.count_documents();
-        if !segment_prices.has_net_rows() {
-            return Vec::new();
-        } else if count > MAX_PROBING_COUNT
-            && segment_prices.count_net_candidates(segment, prices) * BITS_PER_SEARCH
-                < count + count.min(2048) * 8
-        {
-            let mut ordinals = segment_prices.list_net_candidates(segment, prices);
-            match candidates {
-                Candidates::Documents(documents) => ordinals.retain(|&it| documents.contains(it)),
-                Candidates::Rows(rows) => ordinals.retain(|&it| rows.contains(it)),
-            }
-            return ordinals;
-        }
-        let (ordinals, mut members) = (candidates.list_ordinals(), Vec::new());
-        segment_prices
-            .visit_net_candidates(segment, &ordinals, |index| members.push(ordinals[index]));
-        members.sort_unstable();
-        members.dedup();
-        members
+        self.look_up_net_members(prices, candidates).unwrap_or_else(|| {
+            let (ordinals, mut members) = (candidates.list_ordinals(), Vec::new());
+            self.prices
+                .visit_net_candidates(self.segment, &ordinals, |it| members.push(ordinals[it]));
+            members
+        })
     }
 
     /// Returns ascending `candidates`, among them all with a number in `prices`.
     fn list_within(&self, prices: Interval, candidates: Candidates<'_>) -> Vec<u32> {
+        let test = LazyCell::new(|| IntervalTest::new(self, prices));
+        if let Candidates::Rows(rows) = candidates
+            && let Some(test) = &*test
+        {
+            let members = self.look_up_net_members(prices, candidates);
+            let retain = |block: &RowBlock, mask: &mut [u64]| {
+                test.retain_possible(self, members.is_none(), block, mask)
+            };
+            let ordinals = rows.select_rows(self.list_lanes(), retain);
+            let ordinals =
+                ordinals.unwrap_or_else(|| self.filter_rows(&candidates.list_ordinals(), retain));
+            return ordinals.into_iter().merge(members.unwrap_or_default()).dedup().collect();
+        }
         let codes =
             self.resolve_stored_interval(self.get_factor_bounds().find_possible_stored(prices));
         let ordinals = match candidates {
             Candidates::Documents(documents) => {
                 self.stored.select_documents(&codes, documents).to_vec()
             }
-            Candidates::Rows(rows) => {
-                let test = self.stored.create_lane_test(&codes, true);
-                test.and_then(|test| rows.select_possible(&test)).unwrap_or_else(|| {
-                    let mut ordinals = candidates.list_ordinals();
-                    let length = self.stored.retain_matches(&codes, &mut ordinals);
-                    ordinals.truncate(length);
-                    ordinals
-                })
+            Candidates::Rows(_) => {
+                let mut ordinals = candidates.list_ordinals();
+                let length = self.stored.retain_matches(&codes, &mut ordinals);
+                ordinals.truncate(length);
+                ordinals
             }
         };
-        ordinals.into_iter().merge(self.list_net_members(prices, candidates)).dedup().collect()
+        let ordinals = Vec::from_iter(
+            ordinals.into_iter().merge(self.list_net_members(prices, candidates)).dedup(),
+        );
+        match (ordinals.len() > MAX_PROBING_COUNT).then(|| test.as_ref()).flatten() {
+            Some(test) => self.filter_rows(&ordinals, |block, mask| {
+                test.retain_possible(self, true, block, mask)
+            }),
+            None => ordinals,
+        }
+    }
+
+    /// Returns the rows of `candidates`, if they are a bitmap of few enough documents that reading
+    /// the rows once costs less than the rounds in the postings for `count` results.
+    fn gather_candidates(&self, candidates: Candidates<'_>, count: usize) -> Option<RowMatches> {
+        let Candidates::Documents(documents) = candidates else { return None };
+        let posting_count = count as f64 * f64::from(self.segment.document_count())
+            / documents.cardinality() as f64;
+        let is_sparse = posting_count * GATHERED_ROWS_PER_POSTING > documents.cardinality() as f64;
+        (is_sparse && self.stored.lane.is_some() && Self::is_worth_narrowing(candidates, count))
+            .then(|| {
+                RowMatches::from_documents(self.segment, documents.to_vec(), self.list_lanes())
+            })
     }
 
     /// Returns about the first `count` of the `candidates` by stored price.
@@ -202,6 +254,8 @@ impl<'a> PricedField<'a> {
         direction: SortDirection,
         count: usize,
     ) -> Vec<u32> {
+        let rows = self.gather_candidates(candidates, count);
+        let candidates = rows.as_ref().map_or(candidates, Candidates::Rows);
         let entries = self.rank_top(candidates, (direction, count), None);
         entries.into_iter().map(|(_, ordinal)| ordinal).sorted_unstable().collect()
     }
@@ -293,6 +347,8 @@ impl<'a> PricedField<'a> {
         output: &mut FacetCounts<'a>,
     ) {
         let limit = value_limit.map(|limit| limit.max(1));
+        let rows = limit.and_then(|limit| self.gather_candidates(candidates, limit));
+        let candidates = rows.as_ref().map_or(candidates, Candidates::Rows);
         let bound = limit.and_then(|limit| {
             output.price_bound.or_else(|| self.find_facet_bound(candidates, limit))
         });

@@ -52,6 +52,8 @@ pub(in crate::segment::columns) struct RowTableBuilder<'a> {
 
 impl<'a> RowTableBuilder<'a> {
     pub fn new(settings: Option<&'a Settings>) -> Self {
+        // No page of a price index is worth 8 bytes for each row.
+        let settings = settings.filter(|settings| settings.price_list_format.is_none());
         Self { settings, lanes: Vec::new() }
     }
 

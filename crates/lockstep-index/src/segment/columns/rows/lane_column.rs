@@ -68,6 +68,14 @@ impl LaneColumn {
         }
     }
 
+    #[inline]
+    pub fn get_chunk(&self, index: usize) -> [u16; 64] {
+        match &self.chunks {
+            Chunks::Narrow(chunks) => chunks[index].map(u16::from),
+            Chunks::Wide(chunks) => chunks[index],
+        }
+    }
+
     pub fn set_code(&mut self, position: usize, code: u16) {
         with_chunks!(&mut self.chunks, chunks => {
             chunks.as_flattened_mut()[position] = Code::from_bits(code.into())

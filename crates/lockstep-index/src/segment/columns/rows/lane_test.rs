@@ -7,14 +7,14 @@ use lockstep_codec::row_kernels::{CodeRange, visit_set_bits};
 use smallvec::SmallVec;
 
 use super::lane::{EXCEPTION, LaneCoding};
-use super::{Lane, LaneColumn, RowBlock};
+use super::{Lane, RowBlock};
 use crate::columns::CodeSet;
 
 /// More ranges are slower than one lookup for each row.
 const MAX_RANGE_COUNT: usize = 16;
 
 pub(crate) struct LaneTest {
-    pub(super) lane: usize,
+    lane: usize,
     matches: Matches,
     /// Rows in these ranges need their exact values, whatever `matches` says.
     undecided: SmallVec<[CodeRange; 3]>,
@@ -65,14 +65,6 @@ impl Lane<'_> {
 }
 
 impl LaneTest {
-    /// Keeps in `mask`, which covers all rows of `column`, at least the rows that match.
-    pub(super) fn retain_possible(&self, column: &LaneColumn, mask: &mut [u64]) {
-        if let Matches::Ranges(ranges) = &self.matches {
-            let ranges: SmallVec<[_; 4]> = ranges.iter().chain(&self.undecided).copied().collect();
-            column.retain_ranges(0, &ranges, mask);
-        }
-    }
-
     /// Keeps in `mask` the rows that match for certain. Those that it cannot decide move to
     /// `undecided`, which must be zero.
     pub fn split_rows(&self, block: &RowBlock<'_>, mask: &mut [u64], undecided: &mut [u64]) {

@@ -6,7 +6,7 @@ use lockstep_codec::row_kernels::{append_selected, count_set_bits};
 
 use super::first_rows::{LaneRows, select_first_rows};
 use super::row_set::{create_live_mask, create_mask};
-use super::{CachedRows, Histogram, Lane, LaneSet, LaneTest, RowBlock, RowSet};
+use super::{CachedRows, Histogram, Lane, LaneSet, RowBlock, RowSet};
 use crate::SegmentView;
 use crate::columns::SortDirection;
 
@@ -18,7 +18,7 @@ pub(crate) struct RowMatches {
 
 impl RowMatches {
     /// Matches all the ascending `ordinals`, whether or not they are live.
-    pub(super) fn from_documents(
+    pub(in crate::segment::columns) fn from_documents(
         segment: &SegmentView,
         ordinals: Vec<u32>,
         lanes: LaneSet,
@@ -77,13 +77,21 @@ impl RowMatches {
         })
     }
 
-    /// Returns the ascending documents that `test` does not reject, unless its lane was not gathered.
-    pub fn select_possible(&self, test: &LaneTest) -> Option<Vec<u32>> {
+    /// Returns the ascending documents whose bits `retain` keeps, unless one of `lanes` was not gathered.
+    pub fn select_rows(
+        &self,
+        lanes: LaneSet,
+        retain: impl Fn(&RowBlock<'_>, &mut [u64]),
+    ) -> Option<Vec<u32>> {
         let mut ordinals = Vec::new();
         for (rows, mask) in &self.parts {
-            let mut mask = mask.clone();
-            test.retain_possible(rows.columns[test.lane].as_ref()?, &mut mask);
-            append_selected(&rows.ordinals, &mask, &mut ordinals);
+            rows.find_missing_lanes(lanes).is_empty().then_some(())?;
+            for (block, mask) in rows.iterate_blocks().zip(mask.chunks(RowBlock::MASK_LENGTH)) {
+                let kept = &mut [0; RowBlock::MASK_LENGTH][..mask.len()];
+                kept.copy_from_slice(mask);
+                retain(&block, kept);
+                append_selected(block.ordinals, kept, &mut ordinals);
+            }
         }
         ordinals.sort();
         Some(ordinals)

@@ -40,6 +40,7 @@ pub(crate) use self::lane_test::LaneTest;
 pub(crate) use self::matches::RowMatches;
 pub(super) use self::price_lanes::{LaneFactors, LaneNumbers, ProductTest, iterate_group_paths};
 pub(super) use self::range_table::{RangeTableCache, count_interval};
+pub(super) use self::row_set::create_mask;
 pub(crate) use self::row_set::{RowBlock, RowSet};
 pub(super) use self::summary::{
     LaneFacet, SummaryCache, SummarySource, add_documents, find_summary, subtract_documents,

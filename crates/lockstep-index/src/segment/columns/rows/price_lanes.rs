@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use indexmap::IndexSet;
 use itertools::Itertools;
-use lockstep_codec::row_kernels::visit_set_bits;
 use smallvec::SmallVec;
 
 use super::updates::gather_rows;
@@ -15,6 +14,7 @@ use crate::price_lists::{Contract, FactorTable, Interval, RowRank, ValueIds};
 
 /// The rank of a document with an inexact code in the lane of a group attribute.
 const UNKNOWN_RANK: u32 = u32::MAX;
+const MAX_GROUP_COUNT: usize = crate::PriceListFormat::MAX_GROUP_ATTRIBUTE_COUNT;
 const MAX_COMBINATION_COUNT: usize = 1 << u16::BITS;
 
 #[derive(Clone, Copy)]
@@ -23,6 +23,24 @@ struct EntryMatch {
     rank: u16,
     /// The entry's term of the index in `LaneFactors::combined_ranks`.
     combination: u16,
+}
+
+/// Those of a lane that changes no rank, and in which every document has the code 1.
+const NEUTRAL_MATCHES: &[EntryMatch] = &[EntryMatch { rank: u16::MAX, combination: 0 }];
+
+/// `lanes` has the matches of each lane's entries, and the code of a document in that lane.
+#[inline(always)]
+fn find_rank<'a>(
+    lanes: impl Iterator<Item = (&'a [EntryMatch], u32)>,
+    combined_ranks: &[u16],
+) -> u32 {
+    let (mut rank, mut combination, mut parity) = (u16::MAX, 0, 1);
+    for (matches, code) in lanes {
+        let entry = matches[(code as usize).saturating_sub(1) / 2];
+        (rank, combination, parity) =
+            (rank.min(entry.rank), combination + usize::from(entry.combination), parity & code);
+    }
+    if parity == 1 { rank.min(combined_ranks[combination]).into() } else { UNKNOWN_RANK }
 }
 
 /// The factor rows of one search, resolved to the entries of a segment's lanes.
@@ -34,8 +52,8 @@ pub(in crate::segment::columns) struct LaneFactors {
 }
 
 impl LaneSet {
-    /// Adds the lanes that a condition on `path` reads.
-    pub fn add_condition_path(&mut self, segment: &SegmentView, path: &str) {
+    /// Adds the lane of `path`, and those of the group attributes if price lists replace it.
+    pub fn add_priced_path(&mut self, segment: &SegmentView, path: &str) {
         self.add_path(segment, path);
         if let Some(prices) =
             segment.effective_prices.as_ref().filter(|it| it.get_attribute() == path)
@@ -109,19 +127,6 @@ impl LaneFactors {
         lane_bytes + size_of_val(&*self.combined_ranks)
     }
 
-    /// `get_code` returns the code of a document in the lane at a position of `self.lanes`.
-    #[inline]
-    fn find_rank(&self, get_code: impl Fn(usize) -> u32) -> u32 {
-        let (mut rank, mut combination, mut parity) = (u16::MAX, 0, 1);
-        for (position, (_, matches)) in self.lanes.iter().enumerate() {
-            let code = get_code(position);
-            let entry = matches[(code as usize).saturating_sub(1) / 2];
-            (rank, combination, parity) =
-                (rank.min(entry.rank), combination + usize::from(entry.combination), parity & code);
-        }
-        if parity == 1 { rank.min(self.combined_ranks[combination]).into() } else { UNKNOWN_RANK }
-    }
-
     /// Writes the factor row of each of `ordinals`, or `None` if its row does not tell.
     pub fn find_ranks(
         &self,
@@ -141,9 +146,9 @@ impl LaneFactors {
             extractors.push((word, lane.create_extractor()));
         }
         for (index, rank) in ranks[..ordinals.len()].iter_mut().enumerate() {
-            let get_code =
-                |position: usize| extractors[position].1(words[extractors[position].0][index]);
-            *rank = Some(self.find_rank(get_code)).filter(|&rank| rank != UNKNOWN_RANK);
+            let codes = extractors.iter().map(|(word, extract)| extract(words[*word][index]));
+            let lanes = self.lanes.iter().map(|(_, matches)| &matches[..]).zip(codes);
+            *rank = Some(find_rank(lanes, &self.combined_ranks)).filter(|&it| it != UNKNOWN_RANK);
         }
     }
 }
@@ -189,28 +194,56 @@ impl ProductTest<'_> {
     /// Clears the bit in `undecided` of each row that it decides, and sets it in `matches` if the
     /// row matches. No row of `undecided` may have a net price.
     pub fn decide_rows(&self, block: &RowBlock<'_>, undecided: &mut [u64], matches: &mut [u64]) {
+        // A constant count keeps the loop over the lanes in registers.
+        match self.lane_factors.lanes.len() {
+            0 => self.decide_with_lanes::<0>(block, undecided, matches),
+            1 => self.decide_with_lanes::<1>(block, undecided, matches),
+            2 => self.decide_with_lanes::<2>(block, undecided, matches),
+            3 => self.decide_with_lanes::<3>(block, undecided, matches),
+            _ => self.decide_with_lanes::<MAX_GROUP_COUNT>(block, undecided, matches),
+        }
+    }
+
+    /// `COUNT` is at least the number of group attributes.
+    fn decide_with_lanes<const COUNT: usize>(
+        &self,
+        block: &RowBlock<'_>,
+        undecided: &mut [u64],
+        matches: &mut [u64],
+    ) {
         let Self {
             numbers: LaneNumbers(numbers), lane_factors, factors, possible, certain, ..
         } = *self;
-        let prices = block.get_column(self.price_lane);
-        let groups: SmallVec<[_; 2]> =
-            lane_factors.lanes.iter().map(|(index, _)| block.get_column(*index)).collect();
-        for ((undecided, matches), chunk) in
-            undecided.iter_mut().zip(matches).zip(block.first_chunk..)
-        {
-            visit_set_bits(&[*undecided], |row| {
-                let position = 64 * chunk + row;
-                let rank = lane_factors.find_rank(|group| groups[group].get_code(position).into());
+        let (numbers, combined_ranks) = (&numbers[..], &lane_factors.combined_ranks[..]);
+        let get_lane = |position: usize| lane_factors.lanes.get(position);
+        let tables: [_; COUNT] =
+            std::array::from_fn(|it| get_lane(it).map_or(NEUTRAL_MATCHES, |it| &it.1));
+        let words = undecided.iter_mut().zip(matches).zip(block.first_chunk..);
+        for ((undecided, matches), chunk) in words.filter(|((undecided, _), _)| **undecided != 0) {
+            let prices = block.get_column(self.price_lane).get_chunk(chunk);
+            let groups: [_; COUNT] = std::array::from_fn(|position| {
+                get_lane(position).map_or([1; 64], |it| block.get_column(it.0).get_chunk(chunk))
+            });
+            let (mut remaining, mut inside, mut outside) = (*undecided, 0, 0);
+            while remaining != 0 {
+                let (row, bit) = (
+                    remaining.trailing_zeros() as usize % 64,
+                    remaining & remaining.wrapping_neg(),
+                );
+                remaining ^= bit;
+                let rank = find_rank(
+                    (0..COUNT).map(|it| (tables[it], groups[it][row].into())),
+                    combined_ranks,
+                );
                 let factor = factors.get(rank as usize).copied().unwrap_or(f64::NAN);
-                let code = usize::from(prices.get_code(position));
+                let code = usize::from(prices[row]);
                 // Every comparison with NaN is false, which leaves the row undecided.
                 let (low, high) =
                     (numbers[code.div_ceil(2)] * factor, numbers[code / 2 + 1] * factor);
-                let is_inside = (low >= certain.low) & (high <= certain.high);
-                let is_outside = (high < possible.low) | (low > possible.high);
-                *matches |= u64::from(is_inside) << row;
-                *undecided ^= u64::from(is_inside | is_outside) << row;
-            });
+                inside |= bit * u64::from((low >= certain.low) & (high <= certain.high));
+                outside |= bit * u64::from((high < possible.low) | (low > possible.high));
+            }
+            (*matches, *undecided) = (*matches | inside, *undecided & !(inside | outside));
         }
     }
 }

@@ -35,7 +35,7 @@ impl RowBlock<'_> {
 }
 
 /// Returns a mask with the bit of each of `row_count` rows.
-pub(super) fn create_mask(row_count: usize) -> Vec<u64> {
+pub(in crate::segment::columns) fn create_mask(row_count: usize) -> Vec<u64> {
     let mut mask = vec![u64::MAX; row_count.div_ceil(64)];
     mask.last_mut().into_iter().for_each(|word| *word >>= row_count.wrapping_neg() % 64);
     mask
