@@ -6,6 +6,7 @@ mod merge_worker;
 mod preparations;
 mod preparer;
 mod shard_batches;
+mod task_runs;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,6 +27,7 @@ use rayon::ThreadPool;
 use self::background::BackgroundThreads;
 use self::preparer::Preparer;
 use self::shard_batches::{ComputedBatch, SplitCache};
+use self::task_runs::TaskRun;
 use crate::checkpoint::{Checkpointer, Scrubber};
 use crate::merge::MergeScheduler;
 use crate::migration::TaskRules;
@@ -282,9 +284,12 @@ impl Engine {
         let has_version_1_rules =
             TaskRules { engine_version: batch.engine_version }.has_version_1_tasks();
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
+        let mut run = TaskRun::new(files, &self.foreground_pool);
         for task in &batch.tasks {
             let preparation = preparer.take_preparation(task);
             let is_small = is_small_task(&version, task);
+            let may_join_run = is_small && preparation.is_none() && !has_version_1_rules;
+            run.begin_task(&mut version, task, may_join_run);
             let applier = TaskApplier {
                 files,
                 merge_policy: &self.options.merge_policy,
@@ -300,6 +305,7 @@ impl Engine {
                 self.foreground_pool.install(|| applier.apply_task())?
             });
         }
+        run.finish_run(&mut version);
         let position = AppliedPosition {
             batch_uid: batch.uid,
             task_uid: batch.tasks[batch.tasks.len() - 1].uid,

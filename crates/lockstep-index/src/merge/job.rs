@@ -97,8 +97,10 @@ impl<'a> MergeJob<'a> {
             segment.iterate_mapped_files().filter(move |file| Some(file.id) != kept_file)
         });
         files.verify_mapped_files(read_files)?;
-        // The scrub rebuilds only the overlays of the published segments, and not of pinned ones.
         let mut inputs = input.segments.clone();
+        // The inputs may have been pinned within a run of small tasks.
+        inputs.iter_mut().for_each(|segment| segment.update_overlay(files, &input.schema));
+        // The scrub rebuilds only the overlays of the published segments, and not of pinned ones.
         for segment in inputs.iter_mut().filter(|segment| segment.overlay().is_corrupt()) {
             segment.rebuild_overlay(files, &input.schema);
         }

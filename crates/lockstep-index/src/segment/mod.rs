@@ -9,6 +9,7 @@ mod floors;
 mod index_dictionary;
 mod keys;
 mod live_set;
+mod overlay_deferral;
 mod patch_list;
 mod patches;
 pub(crate) mod prices;
@@ -87,6 +88,9 @@ pub struct SegmentView {
     pub(crate) prices: Option<Arc<OpenSection<PriceSection>>>,
     pub(crate) live: Arc<LiveSet>,
     pub(crate) patches: PatchStack,
+    /// Set only within a batch, and in the merge inputs that it pins: `overlay` lacks the patches
+    /// after this generation.
+    overlay_generation: Option<patches::Generation>,
     /// Derived from `patches`.
     overlay: Arc<ColumnOverlay>,
     scalar_overlay: Arc<ScalarOverlay>,
@@ -112,6 +116,7 @@ impl SegmentView {
             text,
             columns,
             patches: PatchStack::default(),
+            overlay_generation: None,
             overlay: Arc::default(),
             scalars,
             prices: None,
@@ -162,6 +167,7 @@ impl SegmentView {
     }
 
     pub fn overlay(&self) -> &ColumnOverlay {
+        assert!(self.overlay_generation.is_none(), "the overlay is deferred");
         &self.overlay
     }
 
@@ -249,6 +255,9 @@ impl SegmentView {
             return Ok(());
         }
         ScalarOverlay::add_patches(&mut self.scalar_overlay, builder.schema, patches);
+        if self.overlay_generation.is_some() {
+            return self.patches.add_patches(builder.create_writer(), patches);
+        }
         let update_columns = || {
             extend_overlay(
                 &mut self.overlay,

@@ -286,7 +286,10 @@ impl PatchStack {
 
     /// Lists the current patches that `ancestor` lacks, by ascending ordinal.
     pub fn list_patches_since(&self, ancestor: &Self) -> Vec<Patch<'_>> {
-        let generation = ancestor.get_generation();
+        self.list_patches_after(ancestor.get_generation())
+    }
+
+    pub fn list_patches_after(&self, generation: Generation) -> Vec<Patch<'_>> {
         let entries = self.layers.iter().rev().flat_map(|layer| layer.iterate_after(generation));
         merge_entries(entries).into_iter().map(|(patch, _)| patch).collect()
     }
