@@ -24,7 +24,7 @@ pub(super) const SHEDDING_DIVISOR: usize = 8;
 /// By how much one refusal shrinks the limit. It is slow, so that idle cores between the bursts of
 /// a client restore the limit faster than its refusals shrink it.
 const LIMIT_DECREMENT_PER_REFUSAL: f64 = 0.125;
-/// While fewer senders than this fill the queue, it admits one search of any other sender.
+/// While fewer senders than this fill the queue, each may have an equal share of its limit.
 const MIN_SENDER_COUNT: usize = 8;
 
 struct State {
@@ -92,11 +92,16 @@ impl WaitQueue {
         let is_burst = now - state.last_empty_time < MAX_BURST_DURATION;
         let fixed_limit = self.max_length * if is_burst { MAX_BURST_FACTOR } else { 1 };
         let limit = state.adaptive_limit.min(fixed_limit as f64);
-        let is_new_sender = usage.is_some_and(|it| it.waiting_search_count.load(Relaxed) == 0);
-        if (state.length as f64) < limit || (is_new_sender && state.sender_count < MIN_SENDER_COUNT)
-        {
-            let is_deferred =
-                state.length - state.deferred_count >= self.max_length && !is_new_sender;
+        let own_count = usage.map(|usage| usage.waiting_search_count.load(Relaxed));
+        let is_new_sender = own_count == Some(0);
+        let sender_count = state.sender_count + usize::from(is_new_sender);
+        // The master key is not counted, so the only sender may still have a competitor.
+        let share = limit.min(self.max_length as f64) / sender_count.max(2) as f64;
+        let is_within_share = sender_count <= MIN_SENDER_COUNT
+            && own_count.is_some_and(|count| (count as f64) < share);
+        if (state.length as f64) < limit || is_within_share {
+            let is_deferred = state.length - state.deferred_count >= self.max_length
+                && !(is_new_sender || is_within_share);
             state.length += 1;
             state.deferred_count += usize::from(is_deferred);
             state.sender_count += usize::from(is_new_sender);

@@ -130,8 +130,11 @@ async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
             }
         }
         assert!(admission.check_capacity(flooding).is_err());
-        // One search finds a free permit, and one may wait for it although the queue is full.
-        assert_eq!(count_served(&admission, other, false, 3).await, 2);
+        // One search finds a free permit. Although the queue is full, half of its limit may wait for
+        // that one, and none of them is deferred.
+        let started_at = Instant::now();
+        assert_eq!(count_served(&admission, other, false, 6).await, 5);
+        assert_eq!(started_at.elapsed(), Duration::from_millis(5));
     }
 }
 
