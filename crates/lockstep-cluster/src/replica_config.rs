@@ -51,6 +51,8 @@ pub struct ReplicaConfig {
     pub transfer_bytes_per_second: u64,
     /// A replica whose backlog does not shrink for this long copies a newer checkpoint.
     pub replay_progress_timeout: Duration,
+    /// What a copy is assumed to take apart from its bytes, when a replica compares it with its replay.
+    pub transfer_overhead: Duration,
     /// Longest period for which one lagging replica throttles bulk writes.
     pub max_throttle_duration: Duration,
     /// Period of the checksum pass over every store.
@@ -84,6 +86,7 @@ impl Default for ReplicaConfig {
             max_backlog_bytes: 2 << 30,
             transfer_bytes_per_second: 256 << 20,
             replay_progress_timeout: Duration::from_secs(20),
+            transfer_overhead: Duration::from_millis(2500),
             max_throttle_duration: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(600),
         }

@@ -66,6 +66,7 @@ pub fn generate_config(random: &SeededRandom) -> ClusterConfig {
             max_backlog_task_count: random.choose_item(&[30, 1000]),
             transfer_bytes_per_second: random.choose_item(&[4_000, 1 << 20]),
             replay_progress_timeout: Duration::from_secs(2),
+            transfer_overhead: Duration::from_millis(250),
             max_throttle_duration: Duration::from_secs(2),
             scrub_interval: Duration::from_secs(6),
             ..ReplicaConfig::default()

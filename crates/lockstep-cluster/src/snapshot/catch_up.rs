@@ -18,8 +18,6 @@ const THROTTLE_PERIOD_FACTOR: u32 = 30;
 
 /// The assumed rate of a copy is the limit of a source, divided by this.
 const COPY_RATE_DIVISOR: u64 = 8;
-/// A copy is assumed to take `replay_progress_timeout` divided by this, apart from its bytes.
-const COPY_OVERHEAD_DIVISOR: u32 = 8;
 
 /// The work between the published version and the last finished batch.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +93,7 @@ impl CatchUpTracker {
         let payload_bytes =
             if backlog.payload_bytes == u64::MAX { 0 } else { backlog.payload_bytes };
         let copy_rate = (config.transfer_bytes_per_second / COPY_RATE_DIVISOR).max(1);
-        let copy_seconds = (config.replay_progress_timeout / COPY_OVERHEAD_DIVISOR).as_secs_f64()
+        let copy_seconds = config.transfer_overhead.as_secs_f64()
             + (checkpoint_bytes + payload_bytes) as f64 / copy_rate as f64;
         let is_faster = self.pace.take().is_some_and(|last| {
             let batch_count = applied_batch_count.saturating_sub(last.applied_batch_count);

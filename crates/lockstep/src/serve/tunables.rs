@@ -154,6 +154,8 @@ define_tunables! {
         "Rate at which this node serves snapshot files";
     replay_progress_timeout_ms(1) => cluster.replica.replay_progress_timeout:
         "A replica whose backlog does not shrink for this long copies a newer checkpoint";
+    transfer_overhead_ms(1) => cluster.replica.transfer_overhead:
+        "What a replica assumes a copy to take apart from its bytes; it copies if that beats its replay";
     scrub_interval_ms(1) => cluster.replica.scrub_interval:
         "Period of the background verification of all stored files";
 }

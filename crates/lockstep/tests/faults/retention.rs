@@ -9,6 +9,8 @@ use crate::lost_disks::wait_for_status_field;
 
 /// 40 minutes of the reference update stream.
 const MISSED_TASK_COUNT: u64 = 16_000;
+/// With these, replay is the faster way to catch up. A replica still copies if it has to.
+const SLOW_COPY_ARGUMENTS: [&str; 2] = ["--transfer-overhead-ms", "600000"];
 const PAYLOAD_COUNT: &str = "/payloadStore/fileCount";
 
 /// Registers `MISSED_TASK_COUNT` tasks across a leader crash, and checks that every other node
@@ -44,7 +46,7 @@ async fn wait_until_payloads_are_deleted(cluster: &Cluster) -> Result<()> {
 
 #[tokio::test]
 async fn follower_stopped_for_16000_tasks_replays_without_snapshot() -> Result<()> {
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = Cluster::start(create_options().with_arguments(&SLOW_COPY_ARGUMENTS)).await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
     wait_for_status_number(&cluster, follower, RETENTION_FLOOR, |floor| floor > 0).await?;
@@ -60,7 +62,7 @@ async fn follower_stopped_for_16000_tasks_replays_without_snapshot() -> Result<(
 
 #[tokio::test]
 async fn applier_16000_tasks_behind_its_log_replays_without_snapshot() -> Result<()> {
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = Cluster::start(create_options().with_arguments(&SLOW_COPY_ARGUMENTS)).await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
     wait_for_status_number(&cluster, follower, RETENTION_FLOOR, |floor| floor > 0).await?;

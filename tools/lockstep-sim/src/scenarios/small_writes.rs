@@ -1,4 +1,4 @@
-//! The round trips, messages and refusals of small writes.
+//! The round trips, messages and refusals of small writes, and the catch-up after many of them.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{HOST_COUNT, create_simulation, list_links, run_scenario};
+use super::{HOST_COUNT, create_simulation, list_links, run_cluster, run_scenario};
+use crate::host::NORMAL_JOB_MILLIS;
 use crate::simulation::Simulation;
 
 /// The simulated latency of six messages, and two rounds of disk jobs.
@@ -133,5 +134,21 @@ fn write_that_is_overtaken_by_less_than_25_ms_is_registered() {
     run_scenario(|simulation, _, followers| {
         let result = run_overtaken_write(simulation, followers[0], 0..8, 16..24);
         assert!(result.is_ok(), "a simultaneous write is refused");
+    });
+}
+
+#[test]
+fn replica_copies_a_checkpoint_only_if_its_replay_is_slow() {
+    run_cluster(3, |simulation, leader, followers| {
+        for (max_job_millis, expected) in [(NORMAL_JOB_MILLIS, 0), (200, 1)] {
+            simulation.kill_process(followers[0]);
+            measure_latencies(simulation, &[leader], 200, Duration::from_millis(50));
+            simulation.run_for_millis(5000);
+            simulation.start_hosts(&followers[..1]);
+            *simulation.get_process(followers[0]).executor.max_job_millis.lock() = max_job_millis;
+            simulation.wait_until(|simulation| simulation.is_fresh(followers[0]));
+            let status = simulation.get_node(followers[0]).replica().inspector.get_status();
+            assert_eq!(status.counters.installed_snapshot_count, expected);
+        }
     });
 }
