@@ -51,6 +51,8 @@ reaches the new leader after a later write of the same document.
   the node's wait for a CPU and for a call to itself.
 - Subtracting a node's call to itself from its round trip made a starved leader look 50 ms nearer than
   it was, and it kept leading between regions.
+- Twenty probes a second were assumed to meet a loss in every round. An unrelated change shifted the simulator's random
+  numbers, and one seed took 15 s. A node with a slow round in its window now probes three times as often.
 
 ## Flapping
 

@@ -69,6 +69,19 @@ The model took it as exact. An independent check on real processes showed that i
 write by the whole stall. With injected stalls, about half of 40 writes reverted a later one in each case. The
 arrival is now an interval, from a clock reading before the call, less the age and one tick, to at most 21 ms later.
 
+That fixed length made 1.8-3.5% of 32 concurrent writes to one id fail on four saturated cores. The interval now has the two
+ticks of the actual kernel, and in alternating runs 0.9-2.4% fail. The guess that the constant was the whole cause was wrong.
+The clients' own times show that these writes are overtaken, most by 12 to 25 ms, and one in seven by more. Two intervals of 8 ms, the
+margin for clock rates and the delay of a busy leader put the former in doubt. Software receive timestamps would remove
+at most the 8 ms, and need `recvmsg` on the path of every search. Giving the late write an earlier position would make the order
+after an abandoned write depend on clocks.
+
+## A handover between regions
+
+With 60 ms between voters, a handover refused writes of a single node. A new leader's first append fails until a majority has
+answered, and each failure rejected the waiting attempts. Their repetitions took 50 ms and a round trip, and so missed the
+75 ms in which the session sorts its first writes. The attempts now wait, and the 75 ms start at the first commit.
+
 ## The leader's cost
 
 A write that cannot proceed waits for one other write, and runs again when that one changes. Conflicts

@@ -33,6 +33,18 @@ written, so the transfer needs no second pass.
   limit was reset by catching up. A replica that is always too slow would catch up during the
   throttle, fall behind, and throttle again without end.
 
+## The faster way
+
+After 60 s down at 667 tasks a second, a follower replayed for 19-38 s, and an empty one was fresh in 1 s. A replica now copies a
+checkpoint once its replay has lasted as long as a copy would, and the pace of each of its last two checks predicts twice that
+for the rest. A copy is assumed to take 2.5 s, plus the whole index and the missing payloads at 32 MiB/s. So a 25 GB index replays for
+13 minutes before it considers one. On a slower link the copy can be the worse choice; it happens once for each catch-up.
+
+| Version, on a busy machine | Fresh with an intact disk; with an empty one |
+| --- | --- |
+| Predict from how fast the backlog shrinks, in batches and bytes | 41.5; 1.6 s. The bytes are unknown until the log has caught up, and the rule needs a shrinking backlog |
+| **Predict from the batches applied, twice in a row** | 8.9; 1.7 s |
+
 ## Bugs
 
 - A follower 16,000 tasks behind copied a snapshot although its replay was converging. The backlog

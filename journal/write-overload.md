@@ -50,6 +50,40 @@ The target of 500 ms is missed. The backlog is 128 tasks plus the admitted write
 | A limit for each index alone | A flood of 3,000 indexes would have none |
 | 500 for every excess write with an `Idempotency-Key` | Most are no retries. One call to the leader every 20 ms finds those that are |
 
+## A window in time
+
+The backlog above was 128 tasks plus all admitted writes, because only the responses waited. Now the registration waits:
+the tasks between proposal and application may cost what the applier has applied in the last 100 ms, plus twice the lowest
+latency of a task. A task costs 1 and another for each KiB, and the window is at least 128. It clocks itself like a congestion
+window: it grows while the applier has spare time. Only the first write of an index waits for it, so a FIFO queue of those
+gives the indexes turns. An index without an unapplied task passes.
+
+Three alternating runs at a load average of 125 to 145. They include [the other changes](write-throughput.md) of that commit.
+
+| | Responses wait | The window |
+| --- | --- | --- |
+| Change beside another index's price lists, median | 1,267; 1,161; 796 ms | 507; 392; 382 ms |
+| The slowest | 1,906; 1,701; 1,556 ms | **1,154; 1,183; 817 ms** |
+| Lists applied a second | 191; 249; 324 | 229; 352; 505 |
+| Closed loop of ten-row writes | 924; 948; 1,590/s | 1,989; 3,483; 2,819/s |
+| Goodput at three times that rate | 130; 151; 104% | 93; **74; 69%** |
+
+Neither target is shown to be met: the machine's load varied more than the margins. The goodput is twice as high in
+absolute terms. A refusal costs its node 24 µs, so with two for each acknowledgement, a leader that needs 400 µs for a task
+keeps at most 89%.
+
+## Searches
+
+With 10,000 clients that retry at once, a refusal that waits at most 100 ms allows 100,000 refusals a second, whatever the
+pacing. It now waits up to 2 s. A node on two cores then answered 4,068 searches a second, between 4,650 and 3,591 with 32
+clients, and refused 1.4 for each answer. No other search is affected.
+
+A full queue admitted one search of another key, so a key with 300 searches a second got a 503 and waits of 190 ms beside a
+flood. Each of up to eight senders now has an equal share of the queue, which is never deferred. Before that change, its p99 was
+4.6-6.8 ms alone, 11.5-12.1 ms beside 32 clients and 16.5-20.5 ms beside 500, on four busy cores. **The target of twice the p99 is
+not shown.** The rest of the delay is the batching of a saturated executor. Keeping one core idle for the others would remove it,
+and was not built: it costs a storefront's only busy key that core whenever a second key is in use.
+
 ## Wrong guesses
 
 - **Admission alone suffices.** The old leader stopped finishing writes before any had set a limit.
@@ -61,8 +95,7 @@ The target of 500 ms is missed. The backlog is 128 tasks plus the admitted write
 
 ## What remains
 
-No CPU cost of the leader grew with the queue: its scheduling pass took 1% of the samples. Registration still paused for
-200-400 ms at a time, probably because a write in doubt read its ids only after the applier had caught up. The first
+No CPU cost of the leader grew with the queue: its scheduling pass took 1% of the samples. The first
 second of a burst acknowledged half of the capacity, and 0.1-0.3% of the writes got 503 for their order. Overload also
 refuses the steady writes to the flooded index, in the same proportion.
 
