@@ -11,7 +11,7 @@ Entries describe the code at their time. [bugs/](bugs) has one entry for each fi
 | Indexing | [csv-readings](csv-readings.md), [import-values](import-values.md), [versions](versions.md), [dotted-key-undo-log](dotted-key-undo-log.md), [preparation](preparation.md), [bulk-indexing](bulk-indexing.md), [changed-fields](changed-fields.md), [overlay](overlay.md), [document-store](document-store.md), [merges](merges.md), [merge-coordination](merge-coordination.md), [file-reuse](file-reuse.md), [index-size](index-size.md), [heap](heap.md) |
 | Shards | [shard-facts](shard-facts.md), [partial-searches](partial-searches.md) |
 | Text search | [text-index](text-index.md), [text-rules](text-rules.md), [term-lookups](term-lookups.md), [term-expansion](term-expansion.md), [intersections](intersections.md), [part-numbers](part-numbers.md), [ranking](ranking.md), [relevance](relevance.md), [hit-rendering](hit-rendering.md), [search-overheads](search-overheads.md) |
-| Filters, facets and prices | [columns](columns.md), [element-filters](element-filters.md), [row-table](row-table.md), [facets](facets.md), [storefront-facets](storefront-facets.md), [search-caches](search-caches.md), [result-cache](result-cache.md) |
+| Filters, facets and prices | [columns](columns.md), [element-filters](element-filters.md), [row-table](row-table.md), [facets](facets.md), [storefront-facets](storefront-facets.md), [search-caches](search-caches.md), [result-cache](result-cache.md), [price-lists](price-lists.md) |
 | HTTP and operation | [http-search-path](http-search-path.md), [allocation](allocation.md), [other-routes](other-routes.md), [extreme-requests](extreme-requests.md), [token-claims](token-claims.md), [load-balancer](load-balancer.md), [operation](operation.md), [optimized-build](optimized-build.md) |
 | Upgrades | [migration](migration.md), [rebuild](rebuild.md), [previous-release-only](previous-release-only.md), [upgrade-fixtures](upgrade-fixtures.md), [versions-of-release-0-2](versions-of-release-0-2.md) |
 | Verification | [simulation](simulation.md), [fault-harness](fault-harness.md), [process-tests-in-the-simulator](process-tests-in-the-simulator.md), [mutation-testing](mutation-testing.md), [promise-check-0.4.0](promise-check-0.4.0.md), [sdk-compatibility](sdk-compatibility.md), [meilisearch-comparison](meilisearch-comparison.md) |
