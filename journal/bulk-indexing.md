@@ -110,3 +110,36 @@ A simulation of the policy's counts over four hours of the reference updates on 
 | 256; 8; 2 million | 1.54 | 29,200 |
 
 Nearly three times the merging removes under half a segment, and takes 0.8% more of an 8-core node. A ratio of 32 for large groups would rewrite 12 million documents after every 300 MB. The policy stays.
+
+## The upload, and the passes before the preparation
+
+One node on 4 cores of a busy machine took 600,000 documents with new text, in a profiling build. Figures are from single
+profiles.
+
+| Change | Gain by itself |
+| --- | --- |
+| Split an upload's JSON on one thread, and check its records on four | The upload takes 0.6 s instead of 1.2, at the same CPU time. CSV is still validated on one thread |
+| Read the ids of a write set from the unconverted records | One conversion less on the leader, 0.45 core-seconds by the profile of that pass. Not timed by itself |
+| Count quotes with `memchr` | With the previous row, splitting fell from about 0.25 to 0.1 s a pass |
+
+The feed was then visible after 4.8 s. **The targets of 1.5 s on 8 idle cores, 4 s at the passing rate and 2 s for a price
+change behind the feed are missed.** The preparation still takes 15 core-seconds there, against a floor of 6.5, and keeps all
+cores busy, so only less work can shorten it:
+
+| Part | Core-seconds |
+| --- | --- |
+| Tokens and keys | 3.3 |
+| Grouping and encoding of terms | 3.2 |
+| Columns | 3 |
+| Compression | 2.3 |
+| Lookup, decompression and totals of the replaced documents | 1.6 |
+| Splitting and conversion | 0.7 |
+
+None of the following was built, so their numbers are estimates.
+
+| Option | Estimate |
+| --- | --- |
+| Prepare during the upload | It saves no CPU time, and so nothing on a busy node. On an idle one it hides at most the upload: 0.6 s on loopback, and all of the preparation at 100 MB/s. Ordinals follow the stored order of the ids, which is known only at the end |
+| Divide the preparation among three replicas | Each saves two thirds of the 12 core-seconds that build sections, and receives about 160 MB. At the measured 107 MB/s for 2.5 cores, that takes 1.5 s and 3.7 core-seconds, beside sending as much. An idle cluster would be slower, a busy one gains up to a quarter, and a replica's bad section reaches the others with a valid digest |
+| Compress with AVX-512 gathers | About 1.3 core-seconds on processors with fast gathers, and a loss on the others. Both paths need one new hash function |
+| Leave compression to the merge | 2 core-seconds, but a feed into a large index is not merged, and would stay uncompressed |

@@ -48,3 +48,38 @@ compression, and 1.6 s of the feed after a second round. What remains is sorting
 2 ms for such a thread, and then share its core. After 50 ms it counts as blocked, so that no lock can stop a job.
 
 A yield point reads the clock, and `lockstep_cores` took 0.2% of a preparation in the profile.
+
+## Under a CPU quota
+
+A quota of 2 cores on 4 CPUs, 3,000 searches/s and a feed of 300 MB, one run each:
+
+| | a02ab0e5 | With the scheduler |
+| --- | --- | --- |
+| Throttled periods in 15 s | 102 of 154 | 0 |
+| Search p99 | 26 ms | 6 ms |
+| Feed visible | 15.6 s | 18.0 s |
+
+## The size of the share
+
+Alternating runs on an idle 32-core AMD EPYC, both under the driver of 7761dc8. 76cd162b also has the
+[batched HTTP stages](http-search-path.md#batches-of-each-stage) and some of the engine's changes, but no result cache and
+no profile-guided optimization. No answer was wrong.
+
+```sh
+lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 12000000 --indexes 40 --profile part-numbers \
+    --seed 40417 --data-dir data --steps 4 --audits 1 --pause-seconds 8 --warmup-seconds 12
+```
+
+| Build | Per core at p99 20 ms | Peak without updates | Their ratio | Feed visible at that rate, s |
+| --- | --- | --- | --- | --- |
+| 7761dc8 | 2,372, 2,318, 3,015 | 3,460, 3,721, 3,359 | 0.69, 0.62, 0.90 | 10.0, 5.5, 11.5 |
+| 76cd162b, a share of 1/8 | 3,370, 3,535 | 4,491, 4,310 | 0.75, 0.82 | 10.7, 15.6 |
+| 76cd162b, **a share of 1/5** | 3,057 | 3,900 | 0.78 | 10.2 |
+
+The guess that scheduling alone was worth 1.5 times was wrong. The medians differ by 1.42, of which the peak explains 1.25.
+The idle class had gained its 1.5 by taking 18-19 s for the feed, and the roofline above allows nothing else: a feed costs
+this machine about 15 core-seconds, so 10 s leave searches 81%. What the scheduler adds is that the bound is reached in every run,
+with a p99 of 6 ms just below it.
+
+The share is 1/5, because a feed must not become visible later than on 7761dc8, and 1/8 took up to 15.6 s. That choice rests on
+one run and on the roofline, by which it costs searches 9%. A feed of 4 s at the passing rate would need 47% of this node.

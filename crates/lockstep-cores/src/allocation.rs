@@ -35,7 +35,7 @@ impl JobClass {
     pub fn get_share(self) -> f64 {
         match self {
             Self::Deferrable => 1.0 / 32.0,
-            Self::Awaited => 1.0 / 8.0,
+            Self::Awaited => 1.0 / 5.0,
             Self::Blocking => 1.0 / 2.0,
         }
     }
@@ -296,7 +296,8 @@ mod tests {
     fn jobs_divide_their_cores_by_their_shares() {
         for demand in [0, 5, 8] {
             let counts = simulate_jobs(8, &[Deferrable, Awaited, Awaited], || demand, |_, _, _| ());
-            for ratio in [counts[1] / counts[0] / 4.0, counts[1] / counts[2]] {
+            let weight = Awaited.get_share() / Deferrable.get_share();
+            for ratio in [counts[1] / counts[0] / weight, counts[1] / counts[2]] {
                 assert!((0.95..1.05).contains(&ratio), "{counts:?} at a demand of {demand}");
             }
         }
