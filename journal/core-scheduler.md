@@ -83,3 +83,10 @@ with a p99 of 6 ms just below it.
 
 The share is 1/5, because a feed must not become visible later than on 7761dc8, and 1/8 took up to 15.6 s. That choice rests on
 one run and on the roofline, by which it costs searches 9%. A feed of 4 s at the passing rate would need 47% of this node.
+
+## An open gap
+
+The executor adds a worker for each search that has run for 2-4 ms, and those share the CPUs with a job's threads. Beside 8 clients
+with searches of 5-10 ms on one core, a feed got about 1/9 of it, and merges at nice 10 got 0.2 s in 47. Charging a job its CPU time
+instead of the time that it holds a core would restore the share. That was not built: on an overloaded host it would give a job one of
+two cores for good.
