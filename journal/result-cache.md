@@ -34,4 +34,7 @@ with `--searches-per-update`. Responses were equal in each pair.
 | Unknown part numbers, which never repeat | 3,000 | 0 | 0.990-1.053: a miss costs about 0.7 µs of 39 |
 
 So the cache **gains nothing on this project's benchmark**, whose requests hardly ever repeat exactly, and costs it up to 1%.
-It is on by default, because it gains 13% where a third of the requests repeat. It is 210 lines, and refuses nothing.
+It is on by default, because it gains 13% where a third of the requests repeat. It is 190 lines, and refuses nothing.
+
+The first version checked a key's length after serializing it. A multi-search of 500 queries with a token's large filter then took
+983 MiB. The key is now written into a fixed buffer of 4 KiB.
