@@ -304,6 +304,21 @@ mod tests {
     }
 
     #[test]
+    fn beside_saturating_requests_a_job_gets_the_share_of_its_current_class_at_once() {
+        let start = Instant::now();
+        let mut allocation = Allocation::new(10, start);
+        allocation.request_load.demand = 10;
+        allocation.advance_time(start + Duration::from_secs(1));
+        allocation.set_class(0, Awaited);
+        (0..10).for_each(|thread| allocation.add_thread(thread, 0));
+        for (class, expected_count) in [(Awaited, 2), (Blocking, 5)] {
+            allocation.set_class(0, class);
+            allocation.grant_cores(|_| ());
+            assert_eq!(allocation.count_running_threads(), expected_count, "{class:?}");
+        }
+    }
+
+    #[test]
     fn a_blocked_holder_loses_its_core() {
         let start = Instant::now();
         let mut allocation = Allocation::new(1, start);

@@ -105,3 +105,23 @@ fn consult_scheduler() {
     THREAD.with(|thread| job.scheduler.yield_core(thread));
     NEXT_YIELD_TIME.set(Some(Instant::now() + YIELD_INTERVAL));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_waiting_thread_takes_over_the_only_core_from_a_blocked_one() {
+        let job = Job::with_scheduler(CoreScheduler::new(1), JobClass::Awaited);
+        let (sender, receiver) = mpsc::channel();
+        let waiting_job = job.clone();
+        let result = job.run(|| {
+            thread::spawn(move || waiting_job.run(|| sender.send(())));
+            receiver.recv_timeout(Duration::from_secs(60))
+        });
+        assert_eq!(result, Ok(()));
+    }
+}

@@ -145,3 +145,38 @@ fn a_job_beside_saturating_searches_progresses_within_the_cpu_quota() {
     assert!(cpu_time < elapsed * CORE_COUNT * 11 / 10, "{cpu_time:?} of CPU time in {elapsed:?}");
     assert!(search_count > 2 * JOB_UNIT_COUNT, "only {search_count} searches ran beside the job");
 }
+
+/// The kernel divides the cores equally among the runnable threads, and a spare worker joins those
+/// for each slow search. The searches here never end, so no timing affects their number.
+#[test]
+#[should_panic(expected = "searches compete with the job")]
+fn a_job_keeps_its_share_beside_slow_searches() {
+    const CORE_COUNT: usize = 2;
+    const SEARCH_COUNT: u32 = 6;
+    let cores = CoreScheduler::new(CORE_COUNT);
+    let executor = Executor::start_workers(cores.clone(), 8).unwrap();
+    let (started_count, has_ended) =
+        (Arc::new(AtomicU32::new(0)), Arc::new(AtomicBool::new(false)));
+    let spawn_search = |_| {
+        let (started_count, has_ended) = (started_count.clone(), has_ended.clone());
+        executor.spawn_task(async move {
+            yield_to_io().await;
+            started_count.fetch_add(1, Relaxed);
+            while !has_ended.load(Relaxed) {
+                run_work_unit();
+            }
+        })
+    };
+    let search_count = Job::with_scheduler(cores, JobClass::Awaited).run(|| {
+        let _searches = Vec::from_iter((0..SEARCH_COUNT).map(spawn_search));
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while started_count.load(Relaxed) < SEARCH_COUNT && Instant::now() < deadline {
+            run_work_unit();
+            yield_core();
+        }
+        started_count.load(Relaxed)
+    });
+    has_ended.store(true, Relaxed);
+    let share = 1.0 / f64::from(search_count + 1);
+    assert!(share >= JobClass::Awaited.get_share(), "{search_count} searches compete with the job");
+}

@@ -148,3 +148,18 @@ pub fn lower_thread_priority() {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_bulk_work_yields_its_core_to_searches() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let runtime = create_runtime(listener, None).unwrap();
+        for (priority, expected) in [(Priority::Bulk, true), (Priority::Foreground, false)] {
+            let is_job = runtime.run_blocking(priority, || Job::get_current().is_some()).await;
+            assert_eq!(is_job, expected);
+        }
+    }
+}
