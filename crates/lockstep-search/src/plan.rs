@@ -14,7 +14,7 @@ use lockstep_index::columns::{
 };
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
-use lockstep_types::{ApiError, WorkContext};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::SearchRequest;
 use crate::facets::{FacetRequest, list_prepared_facets};
@@ -127,7 +127,7 @@ pub(crate) fn plan_query<'a, 'p>(
     plan.work.charge_units(
         request.filter.as_ref().map_or(0, |filter| scale.get_filter_units(filter))
             + scale.get_field_units() * plan.criteria.len() as u64
-            + scale.get_price_units() * plan.count_price_reads()
+            + scale.get_price_units() * plan.count_price_reads(scope)?
             + scale.get_ranking_units(count),
     )?;
     Ok(plan)
@@ -210,13 +210,27 @@ impl<'a> QueryPlan<'a, '_> {
         self.rank_candidates(documents, count)
     }
 
-    /// The number of conditions, facets and sort criteria that read effective prices.
-    fn count_price_reads(&self) -> u64 {
-        let Some(attribute) = self.index.get_priced_attribute() else { return 0 };
+    /// The number of conditions, facets and sort criteria whose path satisfies `predicate`.
+    fn count_reads(&self, predicate: impl Fn(&str) -> bool) -> u64 {
         let paths = self.criteria.iter().map(|it| it.0).chain(self.facets.iter().map(|it| it.0));
         let condition_count =
-            self.request.filter.as_ref().map_or(0, |it| it.count_conditions(attribute));
-        (paths.filter(|path| *path == attribute).count() + condition_count) as u64
+            self.request.filter.as_ref().map_or(0, |it| it.count_conditions(&predicate));
+        (paths.filter(|path| predicate(path)).count() + condition_count) as u64
+    }
+
+    /// The number of reads of effective prices. Those are numbers, so a path below them is an error.
+    fn count_price_reads(&self, scope: &QueryScope<'_, '_>) -> Result<u64, ApiError> {
+        let Some(attribute) = self.index.get_priced_attribute() else { return Ok(0) };
+        let is_nested =
+            |path: &str| path.strip_prefix(attribute).is_some_and(|rest| rest.starts_with('.'));
+        if self.count_reads(is_nested) > 0 || scope.distinct.is_some_and(is_nested) {
+            let message = format!(
+                "Price lists replace `{attribute}` by a number, so a search with lists cannot \
+                 filter, sort, count or group by a path below it."
+            );
+            return Err(ApiError::new(ErrorCode::InvalidSearchPriceLists, message));
+        }
+        Ok(self.count_reads(|path| path == attribute))
     }
 
     fn charge_sort_keys(&self, hit_count: usize) -> Result<(), ApiError> {

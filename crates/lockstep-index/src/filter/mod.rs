@@ -119,10 +119,10 @@ impl Filter {
         })
     }
 
-    /// Returns the number of conditions on `path`.
-    pub fn count_conditions(&self, path: &str) -> usize {
+    /// Returns the number of conditions whose path satisfies `predicate`.
+    pub fn count_conditions(&self, predicate: impl Fn(&str) -> bool) -> usize {
         let mut count = 0;
-        self.0.visit_paths(&mut |other| count += usize::from(other == path));
+        self.0.visit_paths(&mut |path| count += usize::from(predicate(path)));
         count
     }
 

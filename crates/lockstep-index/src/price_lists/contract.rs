@@ -9,7 +9,8 @@ use super::FactorTable;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
 use crate::segment::LiveSet;
-use crate::segment::prices::{ListKey, ListRows, PriceSection};
+use crate::segment::prices::{ListKey, ListRows, NetEntry, PriceRow, PriceRule, PriceSection};
+use crate::storage::raise_corruption;
 use crate::{IndexView, PriceListFormat, SegmentView, escape_document_id};
 
 /// The lookups of this many documents overlap their cache misses.
@@ -31,6 +32,7 @@ pub(crate) struct NetPart {
     pub list_position: u8,
     /// They include deleted ones.
     pub rows: ListRows,
+    segment_index: usize,
     /// Absent if every row is live.
     live: Option<Arc<LiveSet>>,
 }
@@ -80,15 +82,15 @@ impl Contract {
         let (mut parts, mut hashes) = (Vec::new(), vec![0_u64; lists.len()]);
         for ((list_position, list), hash) in (0..).zip(lists).zip(&mut hashes) {
             let key = ListKey::new(&escape_document_id(list));
-            for segment in price_index.segments() {
+            for (segment_index, segment) in price_index.segments().iter().enumerate() {
                 let Some(rows) = segment.get_price_section().find_list(key) else { continue };
                 *hash = hash.wrapping_add(hash_factors(segment, &rows));
-                parts.push((list_position, segment, rows));
+                parts.push((list_position, segment_index, segment, rows));
             }
         }
         let key = CacheKey::new((format, hashes));
         let factors = FACTOR_TABLES.get_or_compute(u32::MAX, key, || {
-            let documents = parts.iter().flat_map(|(list_position, segment, rows)| {
+            let documents = parts.iter().flat_map(|(list_position, _, segment, rows)| {
                 let ordinals = rows.iterate_factors().map(|entry| entry.ordinal);
                 ordinals.filter(|&ordinal| segment.live().contains(ordinal)).map(|ordinal| {
                     let mut json = String::new();
@@ -100,17 +102,19 @@ impl Contract {
             let byte_count = table.count_bytes();
             (Arc::new(table), byte_count)
         });
-        let net_parts = parts.into_iter().filter_map(|(list_position, segment, rows)| {
-            let ordinals = rows.get_net_ordinals();
-            let live = (!are_all_live(segment, ordinals.clone())).then(|| segment.live.clone());
-            let is_deleted =
-                live.as_ref().is_some_and(|it| it.bitmap.range_cardinality(ordinals) == 0);
-            (rows.get_net_count() > 0 && !is_deleted).then_some(NetPart {
-                list_position,
-                rows,
-                live,
-            })
-        });
+        let net_parts =
+            parts.into_iter().filter_map(|(list_position, segment_index, segment, rows)| {
+                let ordinals = rows.get_net_ordinals();
+                let live = (!are_all_live(segment, ordinals.clone())).then(|| segment.live.clone());
+                let is_deleted =
+                    live.as_ref().is_some_and(|it| it.bitmap.range_cardinality(ordinals) == 0);
+                (rows.get_net_count() > 0 && !is_deleted).then_some(NetPart {
+                    list_position,
+                    rows,
+                    segment_index,
+                    live,
+                })
+            });
         Self { price_index: price_index.clone(), net_parts: net_parts.collect(), factors }
     }
 
@@ -130,6 +134,29 @@ impl Contract {
         ordinals: &[u32],
         mut visit: impl FnMut(usize, NetPrice),
     ) {
+        self.visit_net_entries(section, ordinals, |index, part, entry| {
+            visit(index, NetPrice { list_position: part.list_position, price: entry.price })
+        });
+    }
+
+    /// Compares the net prices of a document with their stored rows, which have checksums.
+    pub fn verify_net_prices(&self, section: &PriceSection, ordinal: u32) {
+        self.visit_net_entries(section, &[ordinal], |_, part, entry| {
+            let mut json = String::new();
+            self.price_index.segments()[part.segment_index].load_document(entry.ordinal, &mut json);
+            let rule = PriceRow::parse(&json, self.get_format()).map(|row| row.rule);
+            if !matches!(rule, Ok(PriceRule::Net { price, .. }) if price == entry.price) {
+                raise_corruption("a price section differs from a stored net row".into());
+            }
+        });
+    }
+
+    fn visit_net_entries(
+        &self,
+        section: &PriceSection,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, &NetPart, NetEntry),
+    ) {
         if self.net_parts.is_empty() {
             return;
         }
@@ -141,7 +168,7 @@ impl Contract {
             later.iter().take(PREFETCH_BATCH_LENGTH).for_each(|&it| section.prefetch_prefix(it));
             let probes = &mut probes[..batch.len()];
             probes.iter_mut().zip(batch).for_each(|(probe, &it)| probe.0 = section.get_prefix(it));
-            for NetPart { list_position, rows, live } in &self.net_parts {
+            for part @ NetPart { rows, live, .. } in &self.net_parts {
                 probes.iter().for_each(|(prefix, _)| rows.prefetch_bucket(*prefix));
                 probes
                     .iter_mut()
@@ -158,10 +185,7 @@ impl Contract {
                         let is_live =
                             || live.as_ref().is_none_or(|it| it.bitmap.contains(entry.ordinal));
                         if entry.key == key && is_live() {
-                            visit(
-                                start + index,
-                                NetPrice { list_position: *list_position, price: entry.price },
-                            );
+                            visit(start + index, part, entry);
                         }
                     }
                 }

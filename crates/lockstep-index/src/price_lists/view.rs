@@ -74,6 +74,7 @@ impl SegmentView {
         let mut document = self.read_document(ordinal, buffer).to_owned();
         if let Some(price) = PricedField::new(self, prices).find_document_price(ordinal, &document)
         {
+            prices.verify_net_prices(self, ordinal);
             let mut patch = b"{".to_vec();
             serde_json::to_writer(&mut patch, prices.get_attribute()).expect("a Vec accepts it");
             patch.push(b':');

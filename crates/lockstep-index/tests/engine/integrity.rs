@@ -86,6 +86,49 @@ fn no_flipped_bit_in_a_mapped_file_changes_a_returned_document() {
     }
 }
 
+/// A flip may hide a row, as it may hide any match, but invents no price.
+#[test]
+fn no_flipped_bit_in_a_price_section_changes_a_net_price() {
+    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
+    engine.apply_task(Task::update_settings(json!({"priceListIndex": "prices"})));
+    engine.apply_task(create_documents(0..1));
+    let catalog_paths = list_paths(&engine, "index");
+    for mut task in [
+        Task::update_settings(json!({"priceListFormat": {"attribute": "price"}})),
+        Task::replace_documents(json!([{"id": 1, "list": 7, "documentId": 0, "price": 43027}])),
+    ] {
+        if let IndexOperation::UpdateSettings { index_uid, .. }
+        | IndexOperation::WriteDocuments { index_uid, .. } = &mut task.operation
+        {
+            *index_uid = "prices".to_owned();
+        }
+        if let IndexOperation::WriteDocuments { primary_key, .. } = &mut task.operation {
+            *primary_key = Some("id".to_owned());
+        }
+        assert_eq!(engine.apply_task(task).error, None);
+    }
+    let (version, index) = (engine.engine.get_version().unwrap(), engine.get_index());
+    let read_price = || {
+        let view = index.apply_price_lists(&version, &["7".to_owned()]).unwrap();
+        let json = view.segments()[0].read_priced_document(0, &mut Vec::new()).to_owned();
+        Ok(serde_json::from_str::<Value>(&json).unwrap()["price"].take())
+    };
+    assert_eq!(catch_failures(read_price).unwrap(), 43027);
+    let mut corruption_count = 0;
+    for path in list_paths(&engine, "index").into_iter().filter(|it| !catalog_paths.contains(it)) {
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for (offset, byte) in (0..).zip(fs::read(&path).unwrap()) {
+            file.write_all_at(&[byte ^ 1 << (offset % 8)], offset).unwrap();
+            match catch_failures(read_price) {
+                Ok(price) => assert!(price == 43027 || price == 0, "{price} at offset {offset}"),
+                Err(_) => corruption_count += 1,
+            }
+            file.write_all_at(&[byte], offset).unwrap();
+        }
+    }
+    assert!(corruption_count > 0);
+}
+
 #[test]
 fn a_damaged_file_stays_and_keeps_serving_until_it_is_replaced() {
     let engine = create_engine(StorageLimits::default());

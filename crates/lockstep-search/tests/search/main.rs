@@ -18,6 +18,7 @@ mod parameters;
 mod part_number_typing;
 mod part_numbers;
 mod price_model;
+mod price_paths;
 mod price_properties;
 mod price_shards;
 mod query_limits;

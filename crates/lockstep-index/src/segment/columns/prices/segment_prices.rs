@@ -54,6 +54,11 @@ impl SegmentPrices {
         &self.contract.get_format().attribute
     }
 
+    /// Raises a corruption unless the net prices of the document are those of their stored rows.
+    pub fn verify_net_prices(&self, segment: &SegmentView, ordinal: u32) {
+        self.contract.verify_net_prices(segment.get_price_section(), ordinal);
+    }
+
     pub(super) fn has_net_rows(&self) -> bool {
         !self.contract.get_net_parts().is_empty()
     }
