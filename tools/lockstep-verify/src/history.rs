@@ -13,6 +13,8 @@ use serde_json::Value;
 
 use crate::model::{Answer, Operation, Query};
 
+pub const SHARD_UNAVAILABLE: &str = "shard_unavailable";
+
 /// Microseconds since the start of the recording.
 pub type Timestamp = u64;
 
@@ -42,7 +44,16 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether the failure guarantees that this attempt registered no task.
+    pub fn has_code(&self, expected: &str) -> bool {
+        matches!(self, Self::Status { code, .. } if code == expected)
+    }
+
+    /// Such an attempt may have a task, which has then failed with the same code.
+    pub fn is_shard_unavailable(&self) -> bool {
+        self.has_code(SHARD_UNAVAILABLE)
+    }
+
+    /// Whether the failure guarantees that this attempt is never applied.
     pub fn is_definite(&self) -> bool {
         matches!(self, Self::NotConnected | Self::Status { status: 400..500 | 503, .. })
     }
@@ -127,11 +138,29 @@ pub struct FinalState {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Availability {
     /// The nodes are in a connected majority. Each acknowledges a write and serves a fresh read
-    /// that includes a new task, and a new task finishes.
+    /// that includes a new task, and a new task finishes. So does each shard.
     Majority,
     /// The nodes cannot reach a majority. Each refuses a write, acknowledges none, and serves a
     /// read that is marked stale.
     Minority,
+    /// Like `Majority`, except for one shard.
+    ShardDown(ShardOutage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardOutage {
+    pub shard: usize,
+    pub state: ShardState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardState {
+    /// Its writes and searches are refused.
+    NoMember,
+    /// Its writes are refused, and its searches answered.
+    OneMember,
+    /// Its requests may be answered or refused.
+    FailingDisks,
 }
 
 /// What the fault injector expects of `nodes` during an interval of constant faults.
@@ -143,10 +172,20 @@ pub struct Expectation {
     pub end: Timestamp,
 }
 
+impl Expectation {
+    /// Whether `exchange` was sent to one of the nodes during the interval.
+    pub fn has_request<T>(&self, exchange: &Exchange<T>) -> bool {
+        (self.start..=self.end).contains(&exchange.sent_at) && self.nodes.contains(&exchange.node)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// Wall time of timestamp 0 since the Unix epoch, for comparison with logs.
     pub start_time: Duration,
+    /// The number of shards over which the workload placed its indexes.
+    #[serde(default)]
+    pub shard_count: usize,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub task_reads: Vec<Exchange<TaskListing>>,

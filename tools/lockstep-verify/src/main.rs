@@ -31,6 +31,7 @@ enum Command {
 struct RunArguments {
     #[arg(long, default_value = "target/release/lockstep")]
     binary: PathBuf,
+    /// Number of voters. They are shard 0, and each further shard has three members.
     #[arg(long, default_value_t = 5)]
     nodes: usize,
     /// Number of runs. They use consecutive seeds.
@@ -101,7 +102,7 @@ async fn run_seeds(arguments: &RunArguments) -> Result<()> {
 async fn run_seed(arguments: &RunArguments, seed: u64) -> Result<(Duration, Report)> {
     let mut options = ClusterOptions::new(&arguments.binary).with_node_count(arguments.nodes);
     options.arguments.clone_from(&arguments.serve_arguments);
-    let mut cluster = Cluster::start(options).await?;
+    let mut cluster = Cluster::start_with_shards(options, arguments.workload.shard_count).await?;
     let start = Instant::now();
     let workload = WorkloadOptions { seed, ..arguments.workload };
     let report = run_schedule(&mut cluster, workload, &arguments.schedule).await;

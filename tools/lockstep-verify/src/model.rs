@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 pub const INDEX_COUNT: usize = 3;
 /// One more index, with `revision` as its `versionAttribute`. It is never searched, swapped or deleted.
 pub const VERSIONED_INDEX: usize = INDEX_COUNT;
+/// With shards, one more index for each shard follows. It is whole there, and is never swapped, deleted or split.
+pub const FIRST_FIXED_INDEX: usize = VERSIONED_INDEX + 1;
+pub const MAX_SHARD_COUNT: usize = 16;
 pub const INDEX_UID_PREFIX: &str = "verify-";
 pub const GROUP_COUNT: u32 = 8;
 /// Small writes use document ids below this value. Bulk writes also use higher ones.
@@ -23,6 +26,11 @@ const MAX_TOTAL_HITS: usize = 1000;
 
 pub fn format_index_uid(index: usize) -> String {
     format!("{INDEX_UID_PREFIX}{index}")
+}
+
+/// Returns the shard of `index`, if it is the same throughout a workload.
+pub fn get_fixed_shard(index: usize) -> Option<usize> {
+    index.checked_sub(FIRST_FIXED_INDEX)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +81,10 @@ pub fn hash_documents<'a>(documents: impl IntoIterator<Item = &'a Document>) -> 
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
+    /// Creates the index, which must not exist, on these shards.
+    Create {
+        shards: Vec<usize>,
+    },
     /// Sets the searchable, filterable and sortable attributes, and creates a missing index.
     Configure,
     Replace {
@@ -87,6 +99,11 @@ pub enum Operation {
     },
     /// Valid documents followed by one with an invalid id. The task must fail atomically.
     ReplaceWithInvalidId {
+        ids: Vec<u32>,
+    },
+    /// Price updates, and then one that leads through an array of the first document. Only that
+    /// document's partition sees the error, and the task must fail on all.
+    UpdateThroughArray {
         ids: Vec<u32>,
     },
     Delete {
@@ -105,10 +122,12 @@ pub enum Operation {
 impl Operation {
     pub fn get_task_type(&self) -> &'static str {
         match self {
+            Self::Create { .. } => "indexCreation",
             Self::Configure => "settingsUpdate",
             Self::Replace { .. }
             | Self::UpdatePrices { .. }
             | Self::FullFeed { .. }
+            | Self::UpdateThroughArray { .. }
             | Self::ReplaceWithInvalidId { .. } => "documentAdditionOrUpdate",
             Self::Delete { .. } | Self::DeleteGroup { .. } | Self::DeleteAll => "documentDeletion",
             Self::DeleteIndex => "indexDeletion",
@@ -118,7 +137,10 @@ impl Operation {
 
     /// Whether the route accepts `customMetadata`, which identifies an unacknowledged task.
     pub fn has_metadata(&self) -> bool {
-        !matches!(self, Self::Configure | Self::DeleteIndex | Self::Swap { .. })
+        !matches!(
+            self,
+            Self::Create { .. } | Self::Configure | Self::DeleteIndex | Self::Swap { .. }
+        )
     }
 }
 
@@ -234,7 +256,7 @@ impl Index {
 /// The expected state of the workload's indexes after a sequence of tasks.
 #[derive(Default)]
 pub struct Model {
-    indexes: [Option<Index>; INDEX_COUNT + 1],
+    indexes: [Option<Index>; FIRST_FIXED_INDEX + MAX_SHARD_COUNT],
     /// The writes to `VERSIONED_INDEX` by write id, which is their version, since its newest full feed.
     versioned_writes: BTreeMap<u64, Operation>,
 }
@@ -259,6 +281,7 @@ impl Model {
 
     fn apply_in_order(&mut self, write_id: u64, index: usize, operation: &Operation) -> Outcome {
         match (operation, &mut self.indexes[index]) {
+            (Operation::Create { .. }, slot) => _ = slot.get_or_insert_default(),
             (Operation::Configure, slot) => slot.get_or_insert_default().is_configured = true,
             (Operation::Replace { ids }, slot) => {
                 let state = slot.get_or_insert_default();
@@ -278,7 +301,8 @@ impl Model {
                     state.merge_document(Document::generate_partial(write_id, id));
                 }
             }
-            (Operation::ReplaceWithInvalidId { .. }, _) | (_, None) => return Outcome::Failed,
+            (Operation::ReplaceWithInvalidId { .. } | Operation::UpdateThroughArray { .. }, _)
+            | (_, None) => return Outcome::Failed,
             (Operation::Delete { ids }, Some(state)) => return state.delete_ids(ids),
             (Operation::DeleteGroup { group }, Some(state)) if state.is_configured => {
                 return state.delete_matching(|document| document.group == Some(*group));

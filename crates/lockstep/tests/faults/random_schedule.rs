@@ -10,7 +10,12 @@ use crate::create_options;
 
 async fn run_rounds(rounds: &[Round], duration: Duration) -> Result<()> {
     let mut cluster = Cluster::start(create_options()).await?;
-    let options = ScheduleOptions { duration, rounds: rounds.to_vec(), node_faults: Vec::new() };
+    let options = ScheduleOptions {
+        duration,
+        rounds: rounds.to_vec(),
+        first_rounds: Vec::new(),
+        node_faults: Vec::new(),
+    };
     println!("{}", run_schedule(&mut cluster, WorkloadOptions::default(), &options).await?);
     Ok(())
 }
@@ -18,6 +23,22 @@ async fn run_rounds(rounds: &[Round], duration: Duration) -> Result<()> {
 #[tokio::test]
 async fn random_faults_break_no_promise() -> Result<()> {
     run_rounds(&[], Duration::from_secs(30)).await
+}
+
+#[tokio::test]
+async fn split_and_loss_of_a_zone_and_a_shard_break_no_promise() -> Result<()> {
+    let shard_count = 2;
+    let mut cluster =
+        Cluster::start_with_shards(create_options().with_node_count(3), shard_count).await?;
+    let options = ScheduleOptions {
+        duration: Duration::ZERO,
+        rounds: Vec::new(),
+        first_rounds: vec![Round::ShardLoss, Round::Split, Round::ZoneLoss],
+        node_faults: Vec::new(),
+    };
+    let workload_options = WorkloadOptions { shard_count, ..WorkloadOptions::default() };
+    println!("{}", run_schedule(&mut cluster, workload_options, &options).await?);
+    Ok(())
 }
 
 #[tokio::test]

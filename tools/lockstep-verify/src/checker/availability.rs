@@ -1,8 +1,11 @@
 //! Progress with a majority, behavior without one, and the errors that the API allows.
 
+use super::shards::{check_outage, find_missing_shard_progress};
 use super::{Check, Checker};
 use crate::client::is_task_finished;
-use crate::history::{Acknowledgement, Availability, Exchange, Expectation, Failure, History};
+use crate::history::{
+    Acknowledgement, Availability, Exchange, Expectation, Failure, History, SHARD_UNAVAILABLE,
+};
 
 const WRITE_ERRORS: &[(u16, &str)] = &[
     (429, "too_many_requests"),
@@ -10,6 +13,7 @@ const WRITE_ERRORS: &[(u16, &str)] = &[
     (503, "no_quorum"),
     (422, "no_space_left_on_device"),
 ];
+const SHARD_ERRORS: &[(u16, &str)] = &[(503, SHARD_UNAVAILABLE)];
 const KEY_REUSE_ERRORS: &[(u16, &str)] = &[(422, "idempotency_key_reused")];
 const READ_ERRORS: &[(u16, &str)] =
     &[(503, "replica_unavailable"), (503, "too_many_search_requests")];
@@ -18,9 +22,7 @@ const MIN_TASK_ERRORS: &[(u16, &str)] = &[(503, "min_task_not_applied")];
 const MIN_TASK_WAIT_MICROS: u64 = 900_000;
 
 fn is_covered<T>(exchange: &Exchange<T>, expectation: &Expectation) -> bool {
-    exchange.sent_at >= expectation.start
-        && exchange.received_at <= expectation.end
-        && expectation.nodes.contains(&exchange.node)
+    expectation.has_request(exchange) && exchange.received_at <= expectation.end
 }
 
 /// Returns the first attempts of writes that `expectation` covers.
@@ -34,7 +36,10 @@ fn list_new_writes<'a>(
 
 /// Describes a response that `expectation` requires and `history` lacks.
 pub fn find_missing_progress(history: &History, expectation: &Expectation) -> Option<String> {
-    let is_majority = expectation.availability == Availability::Majority;
+    let is_majority = expectation.availability != Availability::Minority;
+    if is_majority && let Some(missing) = find_missing_shard_progress(history, expectation) {
+        return Some(missing);
+    }
     let writes = list_new_writes(history, expectation);
     let first_uid = writes.iter().flat_map(|write| &write.result).map(|body| body.task_uid).min();
     for node in &expectation.nodes {
@@ -70,6 +75,9 @@ pub(super) fn check_availability(checker: &mut Checker) {
         if let Some(missing) = find_missing_progress(history, expectation) {
             checker.report.add_violation(Check::Progress, format!("{missing}: {expectation:?}"));
         }
+        if let Availability::ShardDown(outage) = expectation.availability {
+            check_outage(checker, expectation, outage);
+        }
         for write in list_new_writes(history, expectation) {
             if expectation.availability == Availability::Minority && write.result.is_ok() {
                 let reason = format!("got {:?} without a majority", write.result);
@@ -77,9 +85,10 @@ pub(super) fn check_availability(checker: &mut Checker) {
             }
         }
     }
+    let shard_errors = if history.shard_count > 1 { SHARD_ERRORS } else { &[] };
     for write in &history.writes {
         for attempt in &write.attempts {
-            check_error(checker, attempt, &[WRITE_ERRORS]);
+            check_error(checker, attempt, &[WRITE_ERRORS, shard_errors]);
         }
         if let Some(reuse) = &write.key_reuse {
             check_error(checker, reuse, &[WRITE_ERRORS, KEY_REUSE_ERRORS]);

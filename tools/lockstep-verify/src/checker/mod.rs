@@ -9,6 +9,7 @@ mod ordering;
 mod reads;
 mod report;
 mod routing;
+mod shards;
 #[cfg(test)]
 mod tests;
 mod writes;

@@ -25,7 +25,13 @@ fn is_conflict(left: &Write, right: &Write) -> bool {
         _ => None,
     };
     let changes_documents = |write: &Write| {
-        !matches!(write.operation, Operation::Configure | Operation::ReplaceWithInvalidId { .. })
+        !matches!(
+            write.operation,
+            Operation::Create { .. }
+                | Operation::Configure
+                | Operation::ReplaceWithInvalidId { .. }
+                | Operation::UpdateThroughArray { .. }
+        )
     };
     left.index != VERSIONED_INDEX
         && list_indexes(left).iter().any(|index| list_indexes(right).contains(index))

@@ -34,9 +34,10 @@ pub enum Check {
     Answer,
     /// P3: `lastAppliedTaskUid` is at least `minTaskUid`.
     MinTaskUid,
-    /// P4: a write that got 4xx or 503 never becomes a task.
+    /// P4: a write that got 4xx or 503 never becomes a task, other than one that
+    /// failed with `shard_unavailable`.
     RefusedWrite,
-    /// P4: a minority acknowledges no new write.
+    /// P4: a minority, of the voters or of a shard, acknowledges no new write.
     MinorityWrite,
     /// P4: an answer includes every task acknowledged `stalenessMs` before the request.
     StalenessBound,
@@ -46,6 +47,10 @@ pub enum Check {
     NewestState,
     /// A connected majority makes progress, and a minority serves stale reads.
     Progress,
+    /// While a shard is down, no request that needs only working members is refused for it.
+    ShardIsolation,
+    /// A shard that is down delays the writes to other shards once, for under 10 s.
+    ShardDelay,
     /// All nodes end with the same digest.
     Convergence,
     /// Statuses, error codes, headers and `Lockstep-Read` follow the API.
@@ -72,6 +77,8 @@ pub struct Report {
     pub slowest_refusal: Duration,
     /// The longest time until an expectation of availability was met.
     pub longest_expectation: Duration,
+    /// How long each outage of a shard delayed the writes to other shards.
+    pub shard_delays: Vec<Duration>,
 }
 
 impl Report {
@@ -135,6 +142,9 @@ impl fmt::Display for Report {
             self.longest_expectation,
             self.failure_counts,
         )?;
+        if !self.shard_delays.is_empty() {
+            write!(formatter, ", delays by lost shards {:.2?}", self.shard_delays)?;
+        }
         let mut descriptions_by_check = BTreeMap::<_, Vec<_>>::new();
         for violation in &self.violations {
             descriptions_by_check.entry(violation.check).or_default().push(&violation.description);

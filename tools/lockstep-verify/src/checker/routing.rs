@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{Check, Checker};
-use crate::history::Timestamp;
+use crate::history::{History, Read, Timestamp};
+use crate::model::{Query, get_fixed_shard};
 
 /// A node knows of a lease holder that has been fresh for this long.
 const DISCOVERY_MICROS: u64 = 1_500_000;
@@ -21,19 +22,32 @@ fn is_covered(times: &[Timestamp], start: Timestamp, end: Timestamp) -> bool {
     })
 }
 
+/// Returns the shard whose leases decide whether `read` can be fresh, if the history shows it.
+fn get_shard(history: &History, read: &Read) -> Option<usize> {
+    match &read.request.query {
+        _ if history.shard_count <= 1 => Some(0),
+        Query::Search(search) => get_fixed_shard(search.index),
+        _ => None,
+    }
+}
+
 /// Rejects a stale answer of a node that was connected to a node with fresh answers.
 pub(super) fn check_read_routing(checker: &mut Checker) {
     let history = checker.history;
     let answers = || {
         history.reads.iter().filter_map(|read| Some((read, read.exchange.result.as_ref().ok()?)))
     };
-    let mut fresh_times = BTreeMap::<&str, Vec<Timestamp>>::new();
+    let mut fresh_times = BTreeMap::<(usize, &str), Vec<Timestamp>>::new();
     for (read, response) in answers() {
         let exchange = &read.exchange;
         if !response.is_stale
+            && let Some(shard) = get_shard(history, read)
             && exchange.received_at - exchange.sent_at <= MAX_ANSWER_GAP_MICROS / 4
         {
-            fresh_times.entry(&response.answering_node).or_default().push(exchange.sent_at);
+            // One node answers too few searches of one shard to cover an interval.
+            let holder =
+                if history.shard_count > 1 { "a member" } else { &response.answering_node };
+            fresh_times.entry((shard, holder)).or_default().push(exchange.sent_at);
         }
     }
     fresh_times.values_mut().for_each(|times| times.sort_unstable());
@@ -48,8 +62,9 @@ pub(super) fn check_read_routing(checker: &mut Checker) {
             history.is_network_intact(start.saturating_sub(RECONNECTION_MICROS), end);
         if is_connected
             && !read.request.is_local
-            && let Some((holder, _)) =
-                fresh_times.iter().find(|(_, times)| is_covered(times, start, end))
+            && let Some(((_, holder), _)) = fresh_times.iter().find(|((shard, _), times)| {
+                Some(*shard) == get_shard(history, read) && is_covered(times, start, end)
+            })
         {
             let reason = format!("the answer was stale while {holder} gave fresh ones");
             checker.reject_exchange(Check::NewestState, exchange, reason);

@@ -10,6 +10,7 @@ mod network;
 mod node_faults;
 mod preload;
 mod process;
+mod shards;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ pub use self::network::LinkConditions;
 use self::network::Network;
 use self::preload::Preload;
 use self::process::Process;
+pub(crate) use self::shards::ZONE_COUNT;
 use crate::background::wait_until;
 use crate::checker::{Report, check_history};
 use crate::client::{Client, Response, wait_for_convergence};
@@ -79,6 +81,8 @@ struct Node {
     arguments: Vec<String>,
     preload: Preload,
     running: Option<RunningNode>,
+    shard: usize,
+    zone: usize,
     is_retired: bool,
     unexpected_exit: Option<ExitStatus>,
 }
@@ -151,6 +155,8 @@ impl Cluster {
             arguments: Vec::new(),
             preload: Preload::create(&directory, self.network.get_source_address(node))?,
             running: None,
+            shard: 0,
+            zone: 0,
             is_retired: false,
             unexpected_exit: None,
         });
@@ -281,14 +287,17 @@ impl Cluster {
     }
 
     /// Waits until every node is fresh and reports that the members are exactly the nodes that
-    /// are not retired, all as voters.
+    /// are not retired, and that those of shard 0 are voters.
     pub async fn wait_until_all_vote(&self) -> Result<()> {
         let nodes = self.list_nodes();
+        let voters = self.list_members(0).into_iter();
+        let voter_names = Vec::from_iter(voters.map(|node| serde_json::json!(self.get_name(node))));
         let result = wait_until("every node is a voter", async || {
             for &node in &nodes {
                 let status = self.fetch_status(node).await?;
                 let members = status["members"].as_array().context("members is not an array")?;
-                let has_learner = members.iter().chain([&status]).any(|it| it["role"] == "learner");
+                let has_learner = (members.iter().chain([&status]))
+                    .any(|it| it["role"] == "learner" && voter_names.contains(&it["name"]));
                 ensure!(members.len() == nodes.len() && !has_learner, "n{node} reports {status}");
             }
             Ok(())

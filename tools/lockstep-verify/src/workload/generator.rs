@@ -4,8 +4,8 @@ use rand::prelude::*;
 
 use super::WorkloadOptions;
 use crate::model::{
-    GROUP_COUNT, HOT_DOCUMENT_COUNT, INDEX_COUNT, NAMES, Operation, Query, Search, SortOrder,
-    VERSIONED_INDEX,
+    FIRST_FIXED_INDEX, GROUP_COUNT, HOT_DOCUMENT_COUNT, INDEX_COUNT, NAMES, Operation, Query,
+    Search, SortOrder, VERSIONED_INDEX,
 };
 
 /// Low ids are far more frequent than high ones.
@@ -19,6 +19,20 @@ fn generate_ids(random: &mut StdRng) -> Vec<u32> {
     ids.dedup();
     ids.shuffle(random);
     ids
+}
+
+/// Returns the shards of each index: partitioned and whole ones, and then the fixed index of each shard.
+pub fn list_placements(shard_count: usize) -> Vec<Vec<usize>> {
+    let last = shard_count - 1;
+    let first_placements =
+        [Vec::from_iter(0..shard_count), vec![last], vec![0], vec![last - 1, last]];
+    first_placements.into_iter().chain((0..shard_count).map(|shard| vec![shard])).collect()
+}
+
+/// With shards, returns the fixed index of one of them for 40% of the calls.
+fn choose_fixed_index(random: &mut StdRng, shard_count: usize) -> Option<usize> {
+    (shard_count > 1 && random.random_bool(0.4))
+        .then(|| FIRST_FIXED_INDEX + random.random_range(0..shard_count))
 }
 
 /// Returns an index and an operation on it.
@@ -43,6 +57,10 @@ pub fn generate_write(random: &mut StdRng, options: &WorkloadOptions) -> (usize,
         };
     }
     let ids = generate_ids(random);
+    if options.shard_count > 1 && random.random_bool(0.04) {
+        return (0, Operation::UpdateThroughArray { ids });
+    }
+    let index = choose_fixed_index(random, options.shard_count).unwrap_or(index);
     let is_versioned = random.random_bool(0.2);
     let index = if is_versioned { VERSIONED_INDEX } else { index };
     match random.random_range(0..if is_versioned { 95 } else { 100 }) {
@@ -69,16 +87,21 @@ fn generate_search(random: &mut StdRng, index: usize) -> Search {
     }
 }
 
-pub fn generate_query(random: &mut StdRng) -> Query {
+pub fn generate_query(random: &mut StdRng, shard_count: usize) -> Query {
     let index = random.random_range(0..INDEX_COUNT);
+    let index = choose_fixed_index(random, shard_count).unwrap_or(index);
     match random.random_range(0..12) {
         10 => Query::Document { index: VERSIONED_INDEX, id: generate_id(random) },
         11 => Query::AllDocuments { index: VERSIONED_INDEX },
         0 => Query::Document { index, id: generate_id(random) },
         1 => Query::DocumentCount { index },
-        2 | 3 => Query::MultiSearch(
-            (0..INDEX_COUNT).map(|index| generate_search(random, index)).collect(),
-        ),
+        2 | 3 => {
+            let indexes = match index {
+                0..INDEX_COUNT => 0..INDEX_COUNT,
+                _ => FIRST_FIXED_INDEX..FIRST_FIXED_INDEX + shard_count,
+            };
+            Query::MultiSearch(indexes.map(|index| generate_search(random, index)).collect())
+        }
         _ => Query::Search(generate_search(random, index)),
     }
 }

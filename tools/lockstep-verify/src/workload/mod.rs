@@ -21,7 +21,7 @@ use crate::background::{DEFAULT_TIMEOUT, RUNTIME, wait_until};
 use crate::checker::find_missing_progress;
 use crate::client::{Client, wait_for_convergence};
 use crate::history::{Availability, Expectation, FinalState, ReadRequest, Recorder};
-use crate::model::{HOT_DOCUMENT_COUNT, Operation, Query, VERSIONED_INDEX};
+use crate::model::{FIRST_FIXED_INDEX, HOT_DOCUMENT_COUNT, MAX_SHARD_COUNT, Operation, Query};
 
 /// Limit on concurrent read sessions, and on concurrent write sessions.
 const MAX_SESSION_COUNT: usize = 1024;
@@ -31,6 +31,9 @@ pub struct WorkloadOptions {
     /// Seed of the requests and of the fault schedule.
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
+    /// Number of shards over which the indexes are placed, whole and partitioned.
+    #[arg(long = "shards", default_value_t = Self::default().shard_count)]
+    pub shard_count: usize,
     #[arg(long, default_value_t = Self::default().writes_per_second)]
     pub writes_per_second: u32,
     #[arg(long, default_value_t = Self::default().reads_per_second)]
@@ -53,6 +56,7 @@ impl Default for WorkloadOptions {
     fn default() -> Self {
         Self {
             seed: 0,
+            shard_count: 1,
             writes_per_second: 20,
             reads_per_second: 100,
             bulk_probability: 0.01,
@@ -86,11 +90,22 @@ impl Workload {
                 "probability {probability} is not in 0..=1"
             );
         }
-        let sessions = Arc::new(Sessions::new(clients, recorder));
+        let shard_count = options.shard_count;
+        ensure!(
+            (1..=MAX_SHARD_COUNT).contains(&shard_count),
+            "shard count {shard_count} is not in 1..={MAX_SHARD_COUNT}"
+        );
+        recorder.lock_history().shard_count = shard_count;
+        let sessions = Arc::new(Sessions::new(clients, recorder, shard_count));
         let mut random = StdRng::seed_from_u64(options.seed);
-        for index in 0..=VERSIONED_INDEX {
+        for index in 0..count_indexes(shard_count) {
             let ids = (0..HOT_DOCUMENT_COUNT).collect();
-            for operation in [Operation::Configure, Operation::Replace { ids }] {
+            let creation = (shard_count > 1).then(|| Operation::Create {
+                shards: generator::list_placements(shard_count).swap_remove(index),
+            });
+            for operation in
+                creation.into_iter().chain([Operation::Configure, Operation::Replace { ids }])
+            {
                 wait_until("an initial write is acknowledged", async || {
                     let task_uid = sessions.send_write(&mut random, index, operation.clone()).await;
                     task_uid.context("the write failed")
@@ -161,6 +176,10 @@ impl Workload {
         self.sessions.recorder.clone()
     }
 
+    pub fn get_shard_count(&self) -> usize {
+        self.sessions.shard_count
+    }
+
     /// Waits until `write_count` more writes have been acknowledged.
     pub async fn wait_for_writes(&self, write_count: usize) -> Result<()> {
         let count_writes = || {
@@ -183,11 +202,22 @@ impl Workload {
         availability: Availability,
         clients: &[Client],
     ) -> Result<()> {
+        self.expect_availability_for(availability, clients, Duration::ZERO).await
+    }
+
+    /// Like [`Self::expect_availability`], but the expectation lasts at least `min_duration`.
+    pub async fn expect_availability_for(
+        &self,
+        availability: Availability,
+        clients: &[Client],
+        min_duration: Duration,
+    ) -> Result<()> {
         let recorder = &self.sessions.recorder;
         let nodes = clients.iter().map(|client| client.name.clone()).collect();
         let start = recorder.get_time();
         let mut expectation = Expectation { availability, nodes, start, end: start };
         let description = format!("{:?} behave as a {availability:?}", expectation.nodes);
+        tokio::time::sleep(min_duration).await;
         let result = wait_until(&description, async || {
             expectation.end = recorder.get_time();
             let missing = find_missing_progress(&recorder.lock_history(), &expectation);
@@ -216,10 +246,14 @@ impl Workload {
     }
 }
 
+fn count_indexes(shard_count: usize) -> usize {
+    FIRST_FIXED_INDEX + if shard_count > 1 { shard_count } else { 0 }
+}
+
 async fn read_final_state(sessions: &Sessions, client: &Client) -> Result<FinalState> {
     let digest = client.get_json("/cluster/digest").await?;
     let min_task_uid = digest["lastAppliedTaskUid"].as_u64();
-    for index in 0..=VERSIONED_INDEX {
+    for index in 0..count_indexes(sessions.shard_count) {
         let query = Query::AllDocuments { index };
         let request = ReadRequest { query, min_task_uid, is_local: true, is_fresh_only: false };
         ensure!(sessions.send_read(client, request).await, "cannot read index {index}");

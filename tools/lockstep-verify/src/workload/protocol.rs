@@ -28,6 +28,9 @@ pub fn build_write(
         ids.iter().map(|&document_id| json!(generate(id, document_id))).collect()
     };
     match operation {
+        Operation::Create { shards } => client
+            .build_request(Method::POST, "/indexes")
+            .json(&json!({"uid": index_uid, "shards": shards})),
         Operation::Configure => build(Method::PATCH, "/settings").json(&json!({
             "searchableAttributes": ["name"],
             "filterableAttributes": ["id", "group"],
@@ -54,6 +57,12 @@ pub fn build_write(
             let mut documents = generate_documents(ids, Document::generate_full);
             documents.push(json!({"id": "invalid#id"}));
             build_upload(Method::POST).json(&documents)
+        }
+        Operation::UpdateThroughArray { ids } => {
+            let mut documents = generate_documents(ids, Document::generate_partial);
+            documents.push(json!({"id": ids[0], "fits": [{"make": "VW"}]}));
+            documents.push(json!({"id": ids[0], "fits.make": "Ford"}));
+            build_upload(Method::PUT).json(&documents)
         }
         Operation::Delete { ids } => {
             build(Method::POST, &format!("/documents/delete-batch?{metadata}")).json(ids)

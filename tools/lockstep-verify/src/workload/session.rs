@@ -30,16 +30,22 @@ pub struct Sessions {
     pub clients: watch::Receiver<Vec<Client>>,
     pub recorder: Arc<Recorder>,
     pub proxy: OnceLock<Client>,
+    pub shard_count: usize,
     next_write_id: AtomicU64,
     highest_acknowledged_uid: AtomicU64,
 }
 
 impl Sessions {
-    pub fn new(clients: watch::Receiver<Vec<Client>>, recorder: Arc<Recorder>) -> Self {
+    pub fn new(
+        clients: watch::Receiver<Vec<Client>>,
+        recorder: Arc<Recorder>,
+        shard_count: usize,
+    ) -> Self {
         Self {
             clients,
             recorder,
             proxy: OnceLock::new(),
+            shard_count,
             next_write_id: 0.into(),
             highest_acknowledged_uid: 0.into(),
         }
@@ -94,7 +100,8 @@ impl Sessions {
 
     /// Sends one write and returns its task uid if it is acknowledged. A write with an idempotency
     /// key and an unknown outcome is retried until it is acknowledged. A refused write is never
-    /// retried, so that the checker can require its absence.
+    /// retried, so that the checker can require its absence. Only a tenth of those whose shard
+    /// is down are, because their key must then stand for a new write.
     pub async fn send_write(
         &self,
         random: &mut StdRng,
@@ -198,9 +205,11 @@ impl Sessions {
         let has_key = !operation.has_metadata() || random.random();
         let mut write = Write { id, index, operation, attempts: Vec::new(), key_reuse: None };
         let first = self.send_attempt(random, &write, &write.operation, has_key).await;
-        let is_unknown = first.result.as_ref().is_err_and(|failure| !failure.is_definite());
+        let should_retry = first.result.as_ref().is_err_and(|failure| {
+            !failure.is_definite() || (failure.is_shard_unavailable() && id.is_multiple_of(10))
+        });
         write.attempts.push(first);
-        while has_key && is_unknown && write.get_acknowledgement().is_none() {
+        while has_key && should_retry && write.get_acknowledgement().is_none() {
             sleep(RETRY_INTERVAL).await;
             write.attempts.push(self.send_attempt(random, &write, &write.operation, true).await);
         }
@@ -235,7 +244,7 @@ impl Sessions {
     /// Reads with `minTaskUid`, polls the task, and reads from every node as soon as the task is
     /// reported finished. These are the moments at which P3 and P5 are most likely to break.
     pub async fn follow_task(&self, random: &mut StdRng, task_uid: u64) {
-        let query = generate_query(random);
+        let query = generate_query(random, self.shard_count);
         let request = ReadRequest {
             query,
             min_task_uid: None,
@@ -293,7 +302,7 @@ impl Sessions {
         let uid = self.highest_acknowledged_uid.load(Ordering::Relaxed) + random.random_range(0..2);
         let mode = random.random_range(0..10);
         let request = ReadRequest {
-            query: generate_query(random),
+            query: generate_query(random, self.shard_count),
             min_task_uid: random.random_bool(0.2).then_some(uid),
             is_local: mode < 3,
             is_fresh_only: mode == 3,

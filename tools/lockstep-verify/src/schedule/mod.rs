@@ -4,6 +4,8 @@
 //! the promised availability while they last, ends them, and waits for full redundancy. The seed
 //! fixes the choices, but not the timing of real processes.
 
+mod shards;
+
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
@@ -63,7 +65,15 @@ pub enum Round {
     /// A node joins during a node fault, and then a node is removed.
     Membership,
     TransferLeader,
+    /// With shards: every node of one zone is killed, paused or cut off.
+    ZoneLoss,
+    /// With shards: the same for all members of one shard or all but one, or all their disks fail.
+    ShardLoss,
+    /// With shards: three members join, and take or halve indexes during faults.
+    Split,
 }
+
+const SHARD_ROUNDS: [Round; 3] = [Round::ZoneLoss, Round::ShardLoss, Round::Split];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScheduleOptions {
@@ -73,6 +83,9 @@ pub struct ScheduleOptions {
     /// The kinds of round to select from [default: all]
     #[arg(long, value_delimiter = ',')]
     pub rounds: Vec<Round>,
+    /// Rounds that run first, in this order, whatever the duration.
+    #[arg(long, value_delimiter = ',')]
+    pub first_rounds: Vec<Round>,
     /// The faults that a node-faults round selects from [default: all]
     #[arg(long, value_delimiter = ',')]
     pub node_faults: Vec<NodeFault>,
@@ -85,6 +98,15 @@ pub async fn run_schedule(
     options: &ScheduleOptions,
 ) -> Result<Report> {
     ensure!(cluster.list_nodes().len() >= 3, "a fault schedule needs at least 3 nodes");
+    ensure!(
+        cluster.count_shards() > 1
+            || !options
+                .rounds
+                .iter()
+                .chain(&options.first_rounds)
+                .any(|it| SHARD_ROUNDS.contains(it)),
+        "the rounds {SHARD_ROUNDS:?} need at least 2 shards"
+    );
     let random = StdRng::seed_from_u64(workload_options.seed);
     let workload = cluster.start_workload(workload_options).await?;
     let mut schedule = Schedule { cluster, workload, options, random, images: HashMap::new() };
@@ -107,13 +129,19 @@ struct Schedule<'a> {
 impl Schedule<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
         let start = Instant::now();
-        let rounds = match self.options.rounds.as_slice() {
-            [] => &[Round::VARIANTS, &[Round::NodeFaults; 7]].concat(),
-            rounds => rounds,
-        };
-        while start.elapsed() < self.options.duration {
+        let mut rounds = self.options.rounds.clone();
+        if rounds.is_empty() {
+            rounds.extend(Round::VARIANTS.iter().filter(|round| !SHARD_ROUNDS.contains(round)));
+            rounds.extend([Round::NodeFaults; 7]);
+            if self.cluster.count_shards() > 1 {
+                rounds.extend(SHARD_ROUNDS.repeat(3));
+            }
+        }
+        let mut first_rounds = self.options.first_rounds.iter().copied();
+        while first_rounds.len() > 0 || start.elapsed() < self.options.duration {
             self.sleep_up_to(1000).await;
-            let round = self.choose_item(rounds);
+            let round = first_rounds.next().unwrap_or_else(|| self.choose_item(&rounds));
+            self.workload.get_recorder().record_fault(format!("round {round:?}"));
             self.run_round(round).await.with_context(|| format!("during round {round:?}"))?;
             self.cluster.recover_all()?;
             self.wait_for_redundancy().await.with_context(|| format!("after round {round:?}"))?;
@@ -152,13 +180,14 @@ impl Schedule<'_> {
     /// A node that lost its disk counts as failed until it is a voter again.
     async fn wait_for_redundancy(&self) -> Result<()> {
         self.expect_availability(Availability::Majority, &self.cluster.list_nodes()).await?;
-        self.cluster.wait_until_all_vote().await
+        self.cluster.wait_until_all_vote().await?;
+        self.cluster.wait_for_layout().await
     }
 
     async fn run_round(&mut self, round: Round) -> Result<()> {
         let nodes = self.shuffle_nodes().await?;
-        let max_minority_size = (nodes.len() - 1) / 2;
-        let (minority, majority) = nodes.split_at(self.random.random_range(1..=max_minority_size));
+        let (minority, majority) = self.choose_minorities(&nodes);
+        let (minority, majority) = (&minority[..], &majority[..]);
         match round {
             Round::NodeFaults => {
                 for &node in minority {
@@ -227,9 +256,16 @@ impl Schedule<'_> {
                 drop(verification.timeout(Duration::from_secs(3)).send().await);
                 self.sleep_up_to(6000).await;
             }
+            Round::ZoneLoss => self.stop_zone(self.cluster.get_zone(nodes[0])).await?,
+            Round::ShardLoss => self.stop_shard().await?,
+            Round::Split => self.split_shard(nodes[0]).await?,
+            Round::Membership if self.cluster.count_shards() > 1 => {
+                self.replace_member(nodes[0]).await?;
+            }
             Round::Membership => self.change_membership(nodes[0]).await?,
             Round::TransferLeader => {
-                for &node in &nodes {
+                let voters = self.cluster.list_members(0);
+                for &node in nodes.iter().filter(|node| voters.contains(node)) {
                     let body = json!({"target": self.cluster.get_name(node)});
                     self.send_admin_request(Method::POST, "/cluster/transfer-leader", body).await?;
                     self.sleep_up_to(500).await;

@@ -1,5 +1,7 @@
 //! One valid history, and one modification for each way in which a promise can break.
 
+mod shards;
+
 use serde_json::{Value, json};
 
 use super::{Check, check_history};
