@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::MinTask;
+use super::circuit_breaker::CircuitBreaker;
 use super::long_reads::{Decline, OlderVersion, PollProgress, ReadReply};
 use crate::replica::{ReplicaContext, ReplicaState};
 
@@ -61,6 +62,11 @@ pub struct ForwardTerms {
 }
 
 impl ForwardTerms {
+    /// Whether the sender has no usable lease, so that the receiver answers in its stead.
+    pub fn is_for_lease_holder(&self) -> bool {
+        self.requirement == Requirement::Fresh
+    }
+
     pub fn get_shard_terms(&self) -> Option<ShardTerms> {
         match self.requirement {
             Requirement::Shard(terms) => Some(terms),
@@ -95,17 +101,30 @@ pub(super) struct Forwarder {
     /// Calls run here, so that the connections that they open never wait behind searches.
     cluster_runtime: Handle,
     statistics: Mutex<TargetStatistics>,
+    pub breaker: Arc<CircuitBreaker>,
 }
 
 impl Forwarder {
     pub fn new(context: Arc<ReplicaContext>, state: Arc<ReplicaState>) -> Self {
-        Self { context, state, cluster_runtime: Handle::current(), statistics: Mutex::default() }
+        Self {
+            context,
+            state,
+            cluster_runtime: Handle::current(),
+            statistics: Mutex::default(),
+            breaker: Arc::default(),
+        }
     }
 
     pub fn with_new_statistics(&self) -> Self {
         let (context, state) = (self.context.clone(), self.state.clone());
         let cluster_runtime = self.cluster_runtime.clone();
-        Self { context, state, cluster_runtime, statistics: Mutex::default() }
+        Self {
+            context,
+            state,
+            cluster_runtime,
+            statistics: Mutex::default(),
+            breaker: Arc::default(),
+        }
     }
 
     /// Removes the targets that were recently slow, failed or declined.
@@ -224,7 +243,7 @@ impl<'a> Attempts<'a> {
     }
 
     fn start_attempt(&mut self, target: NodeId, terms: ForwardTerms, now: Instant) {
-        let Forwarder { context, cluster_runtime, .. } = self.forwarder;
+        let Forwarder { context, cluster_runtime, breaker, .. } = self.forwarder;
         let task_wait = terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
         let is_first = self.tried_targets.is_empty();
         if is_first {
@@ -237,8 +256,8 @@ impl<'a> Attempts<'a> {
         });
         self.open_targets.insert(target);
         self.tried_targets.insert(target);
-        let (context, request, progress) =
-            (context.clone(), self.request.clone(), self.progress.clone());
+        let (context, request, progress, breaker) =
+            (context.clone(), self.request.clone(), self.progress.clone(), breaker.clone());
         self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
             let view = context.consensus.get_view();
             let Some(member) = view.members.get(&target) else {
@@ -250,6 +269,7 @@ impl<'a> Attempts<'a> {
             let Ok(reply) = context.call_with_reconnection(address, &request, timeout).await else {
                 return (target, None);
             };
+            breaker.record_reply();
             let send_poll = move |poll| async move {
                 context.call_with_reconnection(address, &poll, MAX_FORWARD_DURATION).await.ok()
             };

@@ -21,6 +21,8 @@ pub struct ReadGate<'a> {
     pub(super) node_name: &'a str,
     /// `minTaskUid`, and the end of `minTaskTimeoutMs`.
     pub(super) min_task: Option<(TaskUid, Instant)>,
+    /// Whether this node no longer waits for `minTaskUid`. Other shards get the rest of the timeout.
+    pub(super) has_own_wait_ended: bool,
     /// The number of tasks that the forwarding node could have answered with itself.
     pub(super) min_task_count: u64,
     pub(super) allows_stale: bool,
@@ -54,7 +56,7 @@ impl ReadGate<'_> {
     /// Whether the version at `position` lacks `minTaskUid`, and there is time left to wait for it.
     pub(super) fn is_waiting_for_task(&self, position: Option<AppliedPosition>) -> bool {
         self.min_task.is_some_and(|(uid, deadline)| {
-            count_tasks(position) <= uid && Instant::now() < deadline
+            count_tasks(position) <= uid && Instant::now() < deadline && !self.has_own_wait_ended
         })
     }
 

@@ -10,6 +10,7 @@
 //!
 //! A node that answers a read asks other shards for their parts with [`ReadCoordinator::call_shard`].
 
+mod circuit_breaker;
 mod coordinator;
 mod forwarding;
 mod gate;

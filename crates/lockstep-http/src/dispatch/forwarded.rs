@@ -10,6 +10,7 @@ use lockstep_types::{ApiError, ErrorCode, WorkContext};
 use super::{match_route, serve_and_record};
 use crate::Api;
 use crate::read::forwarded::{decode_request, encode_response};
+use crate::read::is_result_of_version;
 use crate::read::shards::serve_shard_call;
 use crate::request::Request;
 use crate::request::body::BodyReader;
@@ -33,6 +34,10 @@ async fn serve_request(
     match (response.extensions().get::<Decline>(), error_code) {
         (Some(decline), _) => Err(*decline),
         (_, Some(ErrorCode::TooManySearchRequests)) => Err(Decline::Overloaded),
+        // Every other lease holder would wait for the same shard.
+        _ if terms.is_for_lease_holder() && is_result_of_version(&response) => {
+            Ok(encode_response(response))
+        }
         (_, Some(ErrorCode::ReplicaUnavailable)) => Err(Decline::Unsuitable),
         _ => Ok(encode_response(response)),
     }

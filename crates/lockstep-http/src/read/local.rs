@@ -64,6 +64,11 @@ fn acquire_permits<'a: 'b, 'b>(
     }
 }
 
+/// Whether `response` is the result of a read on a version, which may be the refusal for a shard.
+pub(crate) fn is_result_of_version(response: &Response) -> bool {
+    response.headers().contains_key(&LAST_APPLIED_HEADER)
+}
+
 fn refuse_admission(error: ApiError) -> LocalOutcome<Response> {
     match error.code {
         ErrorCode::TooManySearchRequests => LocalOutcome::Overloaded(error),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use local::is_result_of_version;
 pub(crate) use lockstep_cluster::read::build_unavailable_error;
 use lockstep_cluster::read::{ForwardTerms, ReadMode};
 use lockstep_cluster::scrub::SampledVersion;

@@ -148,3 +148,59 @@ async fn multi_search_sees_every_shard_at_one_task_uid() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn local_read_waits_for_another_shard_until_min_task_timeout() -> Result<()> {
+    let (cluster, members) = start_two_shards().await?;
+    let leader = cluster.wait_for_leader().await?;
+    let client = cluster.get_client((leader + 1) % 3);
+    cluster.partition_nodes(&[leader], &members);
+    let task_uid =
+        client.submit_task(Method::POST, "/indexes/other/documents", &generate_parts(0..1)).await?;
+    let path = format!("/indexes/second/search?minTaskUid={task_uid}&minTaskTimeoutMs=60000");
+    let request = client.build_request(Method::GET, &path).header("Lockstep-Read", "local");
+    let heal_network = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        cluster.heal_network();
+    };
+    let (response, ()) = tokio::join!(lockstep_verify::Response::receive(request), heal_network);
+    assert_eq!(response?.into_success()?["lastAppliedTaskUid"], task_uid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn searches_of_a_paused_shard_are_refused_quickly_after_the_first_timeout() -> Result<()> {
+    let (mut cluster, members) = start_two_shards().await?;
+    let client = cluster.get_client(0);
+    let time_refusal = async || {
+        let start = std::time::Instant::now();
+        let response = client.get("/indexes/second/search").await?;
+        ensure!(response.get_error_code() == "replica_unavailable", "{}", response.body);
+        Ok(start.elapsed())
+    };
+    members.iter().for_each(|&node| cluster.pause_node(node));
+    let first_duration = time_refusal().await?;
+    let mut durations = futures::future::try_join_all((0..9).map(|_| time_refusal())).await?;
+    durations.sort();
+    assert!(durations[4] < first_duration / 2, "{first_duration:?}, then {durations:?}");
+
+    cluster.resume_node(members[0]);
+    let search = async || client.get_json("/indexes/second/search").await;
+    wait_until("the member answers", search).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_without_a_lease_passes_on_the_refusal_for_a_lost_shard() -> Result<()> {
+    let (mut cluster, members) = start_two_shards().await?;
+    cluster.verify_payload_deletion().await?;
+    members.iter().try_for_each(|&node| cluster.wipe_disk(node))?;
+    members.iter().try_for_each(|&node| cluster.start_node(node))?;
+    let client = cluster.get_client(members[0]);
+    let search = async || client.get_json("/indexes/first/search").await;
+    wait_until("the empty member forwards searches", search).await?;
+    let response = client.get("/indexes/second/search").await?;
+    assert_eq!(response.get_error_code(), "replica_unavailable");
+    assert!(response.body.to_string().contains("needs shard 1"), "{}", response.body);
+    Ok(())
+}

@@ -204,6 +204,7 @@ impl ReadCoordinator {
             leases: &self.leases,
             node_name: &self.context.name,
             min_task: min_task.map(|MinTask { uid, timeout }| (uid, Instant::now() + timeout)),
+            has_own_wait_ended: false,
             min_task_count: 0,
             allows_stale: false,
             has_waited: false,
@@ -293,7 +294,7 @@ impl ReadCoordinator {
             // A joining node learns of a gap only with the task state.
             self.refuse_skipped_uid(gate)?;
             // A restore can publish an older version after the wait.
-            gate.min_task = Some((uid, Instant::now()));
+            gate.has_own_wait_ended = true;
         }
         gate.allows_stale = allows_stale;
         match self.execute_locally(executor, gate).await {

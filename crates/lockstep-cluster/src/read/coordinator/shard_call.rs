@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::{RECHECK_INTERVAL, ReadCoordinator, build_failure_error};
 use crate::lease::Freshness;
 use crate::read::ReadGate;
+use crate::read::circuit_breaker::OPEN_TIMEOUT;
 use crate::read::forwarding::{Attempts, ForwardTerms, Forwarder, MAX_FORWARD_DURATION};
 use crate::read::forwarding::{Requirement, ShardTerms};
 use crate::read::long_reads::{Decline, OlderVersion};
@@ -67,6 +68,7 @@ impl ReadCoordinator {
         let started_at = Instant::now();
         let lag_deadline = started_at + gate.get_remaining_timeout().max(MAX_LAG_WAIT);
         let mut round_started_at = started_at;
+        let mut breaker_check_at = Some(started_at + OPEN_TIMEOUT);
         let mut members =
             Vec::from_iter(self.context.consensus.read_state(|it| it.list_shard_node_ids(shard)));
         members.retain(|id| *id != self.context.consensus.get_view().node_id);
@@ -103,9 +105,16 @@ impl ReadCoordinator {
                 None => last_reply_at.max(round_started_at) + MAX_FORWARD_DURATION,
             };
             if now >= deadline {
+                forwarder.breaker.record_timeout(started_at);
                 break;
             }
-            if let Ok(Some(reply)) = timeout_at(deadline, attempts.wait_for_event()).await {
+            if breaker_check_at.take_if(|time| *time <= now).is_some()
+                && !forwarder.breaker.allow_wait()
+            {
+                break;
+            }
+            let wake_at = breaker_check_at.map_or(deadline, |time| time.min(deadline));
+            if let Ok(Some(reply)) = timeout_at(wake_at, attempts.wait_for_event()).await {
                 return Ok(reply);
             }
         }
