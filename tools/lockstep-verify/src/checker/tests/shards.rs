@@ -192,3 +192,23 @@ fn requires_progress_from_every_shard() {
 fn rejects_shard_unavailable_without_shards() {
     assert_outage_violations(&[Check::Contract], |history| history.shard_count = 1);
 }
+
+#[test]
+fn stale_answer_is_wrong_only_while_its_own_shard_gives_fresh_ones() {
+    for (fresh_index, expected) in [(WORKING_INDEX, &[Check::NewestState][..]), (LOST_INDEX, &[])] {
+        assert_outage_violations(expected, |history| {
+            history.network_changes.push((0, true));
+            let mut stale_read = create_search(WORKING_INDEX, 52, 8, &[(8, 1)]);
+            stale_read.request.is_local = false;
+            stale_read.exchange.result.as_mut().unwrap().is_stale = true;
+            history.reads.push(stale_read);
+            for tenth in 500..530 {
+                let write_id = if fresh_index == LOST_INDEX { 6 } else { 8 };
+                let mut read = create_search(fresh_index, 0, 8, &[(write_id, 1)]);
+                read.exchange.sent_at = tenth * SECOND / 10;
+                read.exchange.received_at = read.exchange.sent_at;
+                history.reads.push(read);
+            }
+        });
+    }
+}
