@@ -210,6 +210,27 @@ fn shard_that_fails_on_every_write_delays_the_others_ever_less() {
 }
 
 #[test]
+fn shard_that_fails_on_every_other_write_causes_only_one_long_delay() {
+    run_sharded_scenario!(|simulation, leader| {
+        let (end, mut delays) = (simulation.now + Duration::from_secs(90), Vec::new());
+        while simulation.now < end {
+            for fault in [None, Some(IndexFault::FailingReports)] {
+                SHARD_HOSTS[1].iter().for_each(|host| simulation.set_index_fault(*host, fault));
+                simulation.send_index_write(leader, "second", SMALL_BODY_BYTES);
+                let (result, duration) = simulation.time_write(leader, "third");
+                assert!(result.is_ok(), "{result:?}");
+                delays.extend(Some(duration).filter(|duration| *duration > WRITE_DURATION));
+                simulation.run_for_millis(1000);
+            }
+        }
+        let is_long = |delay: &&Duration| **delay > Duration::from_secs(1) + WRITE_DURATION;
+        assert_eq!(delays.iter().filter(is_long).count(), 1, "{delays:?}");
+        assert!(delays.iter().sum::<Duration>() < SUSPENSION_TIMEOUT * 3, "{delays:?}");
+        SHARD_HOSTS[1].iter().for_each(|host| simulation.set_index_fault(*host, None));
+    });
+}
+
+#[test]
 fn task_that_crashes_its_shard_is_aborted_or_failed_by_the_operator() {
     run_sharded_scenario!(|simulation, leader| {
         assert_eq!(simulation.time_write(4, PANICKING_INDEX).0, Err(ErrorCode::ShardUnavailable));

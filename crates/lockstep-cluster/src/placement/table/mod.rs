@@ -5,8 +5,9 @@
 //! two members, or its only one, that are current, and as many equal reports on each of its batches.
 //!
 //! Members can be current and still fail on every write, for example with full disks. A shard that was
-//! suspended for missing reports is therefore on *probation* until it next reports: it gets less time
-//! for a batch, and each further failure doubles the delay of its resumption.
+//! suspended for missing reports is therefore on *probation*: it gets less time for a batch, and each
+//! further failure doubles the delay of its resumption. One success does not end that, because a
+//! shard can fail on only some writes.
 
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,9 @@ use crate::replica::{
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(30);
+
+/// A report ends a probation once the shard has been due to resume for this long.
+const MIN_PROBATION_DURATION: Duration = Duration::from_secs(30);
 
 const MISSING_REPORTS_CAUSE: &str = "a batch lacks equal reports of its members";
 
@@ -166,7 +170,10 @@ impl DecisionTable {
         self.observe_batch(state, is_check_due, now);
         let action = self.plan_combination(state);
         if let Some(Action::Combine(_, reports)) = &action {
-            self.probations.retain(|shard, _| !reports.contains_key(shard));
+            self.probations.retain(|shard, it| {
+                !reports.contains_key(shard)
+                    || now < it.failed_at + it.resumption_delay + MIN_PROBATION_DURATION
+            });
         }
         if !is_check_due {
             return action;
