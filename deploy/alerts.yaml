@@ -23,6 +23,18 @@ groups:
       - alert: LockstepZoneCritical
         expr: max(lockstep_critical_zones) > 0
         for: 30m
+      - alert: LockstepMemberNotReplaced
+        expr: max(lockstep_unreplaced_members) > 0
+        for: 1m
+      - alert: LockstepReplacementSlow
+        expr: max(lockstep_running_replacements) > 0
+        for: 1h
+      - alert: LockstepSparesExhausted
+        expr: max(lockstep_assigned_spares) > 0 and max(lockstep_idle_spares) == 0
+        for: 1h
+      - alert: LockstepFoundersBlockRepair
+        expr: max(lockstep_irreplaceable_voters) > 0
+        for: 5m
       - alert: LockstepDiskUnverified
         expr: lockstep_disk_unverified == 1
         for: 5m
@@ -32,7 +44,7 @@ groups:
         expr: rate(lockstep_stale_reads_total[1m]) > 0
         for: 2m
       - alert: LockstepNodeBehind
-        expr: lockstep_has_read_lease == 0 or lockstep_cannot_keep_up == 1
+        expr: (lockstep_has_read_lease == 0 unless lockstep_own_shard == -1) or lockstep_cannot_keep_up == 1
         for: 15m
       - alert: LockstepMemberSlow
         expr: avg_over_time(lockstep_member_slow[15m]) > 0.5

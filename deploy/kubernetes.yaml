@@ -52,6 +52,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: lockstep }
+      # Two, two and one pod in three zones. A cluster with fewer zones, or none, still schedules them.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: lockstep }
       containers:
         - name: lockstep
           image: lockstep

@@ -7,7 +7,7 @@ use comfy_table::Table;
 use indicatif::{DecimalBytes, HumanDuration};
 use lockstep_cluster::consensus::Role;
 use lockstep_cluster::replica::{ApplierPhase, CatchUpStage, ReplicaStatus};
-use lockstep_cluster::{ClusterStatus, PendingShardStatus};
+use lockstep_cluster::{ClusterStatus, PendingShardStatus, RepairStatus, Replacement};
 
 fn format_task_uid(uid: Option<u64>) -> String {
     uid.map_or("none".into(), |uid| uid.to_string())
@@ -70,6 +70,28 @@ fn write_shards(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     Ok(())
 }
 
+fn write_repairs(output: &mut impl Write, status: &RepairStatus) -> io::Result<()> {
+    for Replacement { spare, member, shard, is_complete } in &status.replacements {
+        let verb = if *is_complete { "has replaced" } else { "shares the position of" };
+        writeln!(output, "Spare {spare} {verb} {member} in shard {shard}")?;
+    }
+    for member in &status.silent_members {
+        let duration = HumanDuration(Duration::from_millis(member.silent_ms));
+        let blocker =
+            member.blocker.as_ref().map(|cause| format!(", and is not replaced: {cause}"));
+        let (name, blocker) = (&member.name, blocker.unwrap_or_default());
+        writeln!(output, "Member {name} has been silent for {duration}{blocker}")?;
+    }
+    if !status.irreplaceable_voters.is_empty() {
+        let names = status.irreplaceable_voters.join(", ");
+        writeln!(
+            output,
+            "None of {names} can be replaced until a founder is restarted with --join"
+        )?;
+    }
+    Ok(())
+}
+
 pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let ClusterStatus { node, members, replication, .. } = status;
     let leader = node.leader.as_deref().unwrap_or("none (writes are refused)");
@@ -98,7 +120,9 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
     let mut members_by_shard = Vec::from_iter(members);
     members_by_shard.sort_by_key(|member| member.shard);
     for member in members_by_shard {
-        let mut row = vec![member.name.clone(), format!("{:?}", member.role).to_lowercase()];
+        let is_idle_spare = node.repair.idle_spares.contains(&member.name);
+        let role = if is_idle_spare { "spare".into() } else { format!("{:?}", member.role) };
+        let mut row = vec![member.name.clone(), role.to_lowercase()];
         row.extend(has_shards.then(|| member.shard.map_or("-".into(), |id| id.to_string())));
         row.extend(has_zones.then(|| member.zone.clone().unwrap_or("-".into())));
         row.push(format_flag(member.replication.safe_to_stop));
@@ -106,7 +130,7 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
             Some(replica) => {
                 row.extend([
                     format_task_uid(replica.last_applied_task_uid),
-                    format!("{} ms", replica.staleness_ms),
+                    if is_idle_spare { "-".into() } else { format!("{} ms", replica.staleness_ms) },
                     format_flag(replica.has_lease),
                 ]);
                 row.extend(
@@ -131,6 +155,7 @@ pub(super) fn write_status(output: &mut impl Write, status: &ClusterStatus) -> i
     }
     writeln!(output, "{}\n", table.trim_fmt())?;
     write_shards(output, status)?;
+    write_repairs(output, &node.repair)?;
 
     writeln!(
         output,

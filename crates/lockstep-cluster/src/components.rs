@@ -54,6 +54,7 @@ impl ReplicaComponents {
         let context = Arc::new(ReplicaContext {
             config: config.replica.clone(),
             name: config.name.clone(),
+            is_spare: config.is_spare,
             data_directory: config.data_directory.clone(),
             max_task_history: config.max_task_history,
             started_at: runtime.clock.get_boot_time(),

@@ -30,6 +30,10 @@ pub struct ClusterConfig {
     pub requested_shard: ShardId,
     /// The node's failure domain (`--zone`).
     pub zone: Option<String>,
+    /// Whether the node holds no data until the leader assigns it a lost member's position (`--spare`).
+    pub is_spare: bool,
+    /// While this node leads, it replaces the members that are silent for this long. Zero never does.
+    pub replacement_timeout: Duration,
     /// While this node leads, new indexes that name no shards are partitioned over this many.
     pub default_partition_count: u32,
     /// How long a write is retried after its upload, not counting preparation.
@@ -61,6 +65,8 @@ impl ClusterConfig {
             is_voting: true,
             requested_shard: FIRST_SHARD,
             zone: None,
+            is_spare: false,
+            replacement_timeout: Duration::from_secs(300),
             default_partition_count: 1,
             write_timeout: Duration::from_secs(4),
             read_barrier_timeout: Duration::from_millis(1500),

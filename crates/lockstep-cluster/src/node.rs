@@ -23,7 +23,8 @@ use crate::membership::{Membership, admit_split, check_peer_releases};
 use crate::node_context::NodeContext;
 use crate::offset_clock::OffsetClock;
 use crate::read_barrier::{pass_read_barrier, register_read_barrier_service};
-use crate::replica::ApplierPhase;
+use crate::repair::Repairer;
+use crate::replica::{ApplierPhase, Progress};
 use crate::write::{self, HeldTask, TaskRequest, Writer};
 
 pub struct Node {
@@ -31,6 +32,7 @@ pub struct Node {
     writer: Arc<Writer>,
     write_admission: Arc<WriteAdmission>,
     membership: Membership,
+    pub(crate) repairer: Arc<Repairer>,
     backups: Arc<BackupSource>,
     background_tasks: BackgroundTasks,
 }
@@ -92,6 +94,7 @@ impl Node {
         let writer = write::start_writer(&context, &background_tasks);
         let write_admission = WriteAdmission::start(&writer, &background_tasks);
         let membership = Membership::start(&writer, &background_tasks);
+        let repairer = Repairer::start(&membership.voters, &background_tasks);
         let backups = BackupSource::start(&writer, &background_tasks);
         background_tasks.spawn_task(context.consensus.clone().run());
         background_tasks.spawn_with(&context, async |node| follow_membership(&node).await);
@@ -101,6 +104,7 @@ impl Node {
             writer,
             write_admission,
             membership,
+            repairer,
             backups,
             background_tasks,
         }))
@@ -336,6 +340,9 @@ async fn limit_apply_history(node: &NodeContext) {
         }
         tokio::time::sleep(node.config.raft.heartbeat_interval).await;
     }
+    let mark_barrier =
+        |it: &mut Progress| !std::mem::replace(&mut it.has_passed_read_barrier, true);
+    node.replica.state.update_progress(mark_barrier);
     let task_count = node.read_state(TaskState::next_task_uid);
     let history = node.replica.context.apply_history.clone();
     let limit_tasks = move || history.limit_unrecorded_tasks(task_count);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::consensus::{ClusterView, LogStatus, QuorumStatus, Role};
+use crate::repair::RepairStatus;
 use crate::replica::{MemberReplicaStatus, ReplicaStatus, ReplicationStatus};
 use crate::shard_status::{
     CriticalZone, PendingShardStatus, ShardStatus, list_critical_zones, list_pending_shards,
@@ -35,7 +36,7 @@ pub struct NodeStatus {
     pub id: String,
     pub cluster_id: Option<String>,
     pub role: Role,
-    /// `None` until the node is admitted.
+    /// `None` until the node is admitted, and for an idle spare.
     pub shard: Option<ShardId>,
     pub zone: Option<String>,
     pub leader: Option<String>,
@@ -63,6 +64,8 @@ pub struct NodeStatus {
     pub pending_shards: Vec<PendingShardStatus>,
     #[serde(default)]
     pub critical_zones: Vec<CriticalZone>,
+    #[serde(default)]
+    pub repair: RepairStatus,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -202,6 +205,7 @@ impl Node {
             shards: self.read_state(list_shard_statuses),
             pending_shards: self.read_state(list_pending_shards),
             critical_zones: self.read_state(|state| list_critical_zones(state, view)),
+            repair: self.repairer.get_status(view),
         }
     }
 

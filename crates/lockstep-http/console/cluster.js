@@ -23,6 +23,8 @@ import { TimePlot } from "./plot.js";
  * @typedef {{name: string, role: string, shard: number | null, zone: string | null, safeToStop: boolean, storageError: string | null, replica: Replica | null}} Member
  * @typedef {{id: number, members: string[], isSuspended: boolean, indexUids: string[], documentBytes: number}} Shard
  * @typedef {{name: string, stopsAllWrites: boolean, suspendedShards: number[], lostShards: number[]}} CriticalZone
+ * @typedef {{spare: string, member: string, isComplete: boolean}} Replacement
+ * @typedef {{idleSpares: string[], replacements: Replacement[], silentMembers: {name: string, blocker: string | null}[], irreplaceableVoters: string[]}} Repair
  * @typedef {{indexUids: string[], type: string, payloadBytes: number, node: string, queuedMs: number}} QueuedWrite
  *
  * @typedef {object} Cluster
@@ -37,6 +39,7 @@ import { TimePlot } from "./plot.js";
  * @property {Shard[]} shards
  * @property {{id: number, members: string[], waitingFor: string}[]} pendingShards
  * @property {CriticalZone[]} criticalZones
+ * @property {Repair} repair
  * @property {QueuedWrite[]} writeQueue
  * @property {{retainedBytes: number, retentionBudgetBytes: number, blockers: Record<"batch" | "retentionFloor", string | null>}} replication
  */
@@ -70,10 +73,11 @@ function createWriteState(cluster) {
 }
 
 /** @type {(cluster: Cluster, member: Member) => HTMLElement} */
-function createMemberState(cluster, { replica, storageError }) {
+function createMemberState(cluster, { name, replica, storageError }) {
   const error = storageError ?? replica?.error;
   if (error) return createElement("div", "long-text failure", error);
   if (!replica) return createBadge("failure", "unreachable");
+  if (cluster.repair.idleSpares.includes(name)) return createBadge("success", "spare");
   if (replica.transfer) {
     const { completedBytes, totalBytes, remainingSeconds } = replica.transfer;
     const progress = `copied ${formatBytes(completedBytes)} of ${formatBytes(totalBytes)}`;
@@ -143,7 +147,7 @@ function describeZoneLoss({ stopsAllWrites, suspendedShards, lostShards }) {
 }
 
 /** @type {(cluster: Cluster) => HTMLElement} */
-function createNotes({ quorum, replication, writeQueue, ...cluster }) {
+function createNotes({ quorum, repair, replication, writeQueue, ...cluster }) {
   const { retainedBytes, retentionBudgetBytes, blockers } = replication;
   const notes = [
     ["Writes wait for", quorum.waitingFor],
@@ -155,6 +159,12 @@ function createNotes({ quorum, replication, writeQueue, ...cluster }) {
       waitingFor,
     ]),
     ...cluster.criticalZones.map((zone) => [`Zone ${zone.name}`, describeZoneLoss(zone)]),
+    ...repair.replacements.map(({ spare, member, isComplete }) => [
+      `Spare ${spare}`,
+      `${isComplete ? "has replaced" : "shares the position of"} ${member}`,
+    ]),
+    ...repair.silentMembers.map(({ name, blocker }) => [`${name} is not replaced`, blocker]),
+    ["Irreplaceable until a founder uses --join", repair.irreplaceableVoters.join(", ")],
     ["Oldest unfinished batch", blockers.batch],
     ["Retention", blockers.retentionFloor],
     ["Retained payloads", `${formatBytes(retainedBytes)} of ${formatBytes(retentionBudgetBytes)}`],

@@ -84,6 +84,10 @@ pub enum Command {
     SetDefaultPartitions {
         count: u32,
     },
+    /// Marks the next or the last removal of the member `name` as an operator's, which is final.
+    ForbidRejoin {
+        name: String,
+    },
     /// Gives a write its position in the order of registration.
     QueueWrite(Box<QueuedWrite>),
     /// Removes writes from the queue for good. Has no effect on those that are not in it.

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_types::{BatchUid, NodeId, ShardId, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use crate::{ReplayTask, TaskState};
+use crate::replacement::{Assignment, Removals};
+use crate::{ReplayTask, SHARDS_VERSION, TaskState};
 
 /// The shard of a new cluster. It has the voters, and every other shard descends from it.
 pub const FIRST_SHARD: ShardId = 0;
@@ -21,6 +22,9 @@ pub struct MemberRecord {
     pub is_voting: bool,
     /// `serve --shard`. `None` asks for no shard, and so for no data.
     pub requested_shard: Option<ShardId>,
+    /// Gives a spare its shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assignment: Option<Assignment>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,7 @@ pub(crate) struct Layout {
     pub member_shards: BTreeMap<String, ShardId>,
     /// The shards that names had before a disaster recovery, until each is admitted again.
     pub former_shards: BTreeMap<String, ShardId>,
+    pub removals: Removals,
     pub pending_split: Option<PendingSplit>,
     pub default_partition_count: Option<u32>,
 }
@@ -74,18 +79,29 @@ impl Layout {
         shard == FIRST_SHARD || self.origins.contains_key(&shard)
     }
 
-    /// A new name gets the shard that it asks for. If that does not exist yet, it gets the shard from
-    /// which that will be split.
-    pub fn set_records(&mut self, records: BTreeMap<NodeId, MemberRecord>) {
+    /// A name without a shard gets the one that it last had, or else the one that it asks for. If that
+    /// does not exist yet, it gets the shard from which that will be split.
+    pub fn set_records(&mut self, records: BTreeMap<NodeId, MemberRecord>, logs_removals: bool) {
         let names = BTreeSet::from_iter(records.values().map(|record| &record.name));
-        self.member_shards.retain(|name, _| names.contains(name));
+        let known_names = BTreeSet::from_iter(self.records.values().map(|record| &record.name));
+        for name in known_names.difference(&names) {
+            let shard = self.member_shards.remove(*name);
+            if logs_removals {
+                self.removals.record_removal(name, shard.filter(|shard| *shard != FIRST_SHARD));
+            }
+        }
         if let Some(split) = &mut self.pending_split {
             split.members.retain(|name| names.contains(name));
         }
-        let known_names = BTreeSet::from_iter(self.records.values().map(|record| &record.name));
-        for record in records.values().filter(|record| !known_names.contains(&record.name)) {
-            let former_shard = self.former_shards.remove(&record.name);
-            let Some(mut shard) = former_shard.or(record.requested_shard) else { continue };
+        for record in records.values() {
+            if self.member_shards.contains_key(&record.name) {
+                continue;
+            }
+            let last_shard = self.removals.take_removal(&record.name);
+            let shard = (self.former_shards.remove(&record.name))
+                .or(record.assignment.as_ref().map(|assignment| assignment.shard))
+                .or(record.requested_shard.map(|shard| last_shard.unwrap_or(shard)));
+            let Some(mut shard) = shard else { continue };
             if let Some(split) = self.pending_split.as_mut().filter(|split| split.target == shard) {
                 split.members.insert(record.name.clone());
                 shard = split.source;
@@ -98,7 +114,7 @@ impl Layout {
     }
 
     pub fn forget_members(&mut self) {
-        self.records.clear();
+        (self.records, self.removals) = Default::default();
         let member_shards = std::mem::take(&mut self.member_shards);
         self.former_shards.extend(member_shards.into_iter().filter(|(_, it)| *it != FIRST_SHARD));
     }
@@ -124,7 +140,7 @@ impl Layout {
 impl TaskState {
     /// Sets the members of the last applied membership. Repeating the call has no effect.
     pub fn set_member_records(&mut self, records: BTreeMap<NodeId, MemberRecord>) {
-        self.header.layout.set_records(records);
+        self.header.layout.set_records(records, self.header.cluster_version >= SHARDS_VERSION);
     }
 
     /// Whether a split has been decided.
@@ -272,7 +288,7 @@ impl TaskState {
         let moved_ids = self.header.layout.list_node_ids(|name| moved_names.contains(name));
         let mut sets = match shard {
             FIRST_SHARD => self.get_required_voter_sets(),
-            _ => BTreeSet::from([&self.list_shard_node_ids(shard) - &moved_ids]),
+            _ => BTreeSet::from([&self.list_counted_node_ids(shard) - &moved_ids]),
         };
         sets.extend((!moved_ids.is_empty()).then_some(moved_ids));
         sets

@@ -13,6 +13,7 @@ mod history;
 mod idempotency;
 mod layout;
 pub mod migration;
+mod replacement;
 mod replay;
 mod retention;
 mod shards;
@@ -32,9 +33,12 @@ pub use history::{
 };
 pub use idempotency::IdempotencyKey;
 pub use layout::{FIRST_SHARD, MemberRecord, PendingSplit, ShardOrigin, SplitRequest};
+pub use replacement::Assignment;
 pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
 pub use shards::build_shard_unavailable_error;
-pub use state::{RecoveredBatch, SHARDS_VERSION, SplitBlocker, TaskState};
+pub use state::{
+    FAULT_TOLERANT_MEMBER_COUNT, RecoveredBatch, SHARDS_VERSION, SplitBlocker, TaskState,
+};
 pub use table::{DecodeError, RecordChange};
 pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};

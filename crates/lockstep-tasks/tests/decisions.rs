@@ -34,7 +34,7 @@ impl Log {
         log.state.apply_membership(position, vec![BTreeSet::from([0])]);
         log.state.set_member_records(BTreeMap::from_iter((0..3).map(|id| {
             let (name, is_voting) = (format!("n{id}"), id == 0);
-            (id, MemberRecord { name, is_voting, requested_shard: Some(0) })
+            (id, MemberRecord { name, is_voting, requested_shard: Some(0), assignment: None })
         })));
         log.append(Command::RaiseClusterVersion { version: SHARDS_VERSION });
         log

@@ -39,8 +39,10 @@ impl Log {
     }
 
     fn set_member(&mut self, id: NodeId, name: String, requested_shard: Option<ShardId>) {
-        self.members
-            .insert(id, MemberRecord { name, is_voting: id < VOTER_COUNT, requested_shard });
+        self.members.insert(
+            id,
+            MemberRecord { name, is_voting: id < VOTER_COUNT, requested_shard, assignment: None },
+        );
         self.state.set_member_records(self.members.clone());
     }
 

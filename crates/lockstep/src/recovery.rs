@@ -185,7 +185,7 @@ pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
 }
 
 fn check_voting(config: &ClusterConfig) -> Result<()> {
-    ensure!(config.is_voting, "a node with --non-voting cannot found a cluster");
+    ensure!(config.is_voting, "a node with --non-voting or --spare cannot found a cluster");
     Ok(())
 }
 

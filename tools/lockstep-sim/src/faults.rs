@@ -21,10 +21,12 @@ use crate::config::{
 use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
 use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, Process, STEP_DURATION};
+use crate::lost_hosts::ZONES;
 use crate::simulation::Simulation;
 
 const MAX_HOST_COUNT: usize = 7;
 const MAX_SHARDED_HOST_COUNT: usize = 12;
+const MAX_REPAIR_HOST_COUNT: usize = 16;
 const MIN_VOTER_COUNT: usize = 3;
 /// Two clocks then differ by at most 8.3%. Leases allow for 10%.
 const MAX_CLOCK_DRIFT: f64 = 0.04;
@@ -58,11 +60,13 @@ enum Fault {
     /// Stops most or all members of a shard.
     ShardOutage,
     AddShardMember,
+    /// Stops a host for good. It counts as damage until the cluster has removed it.
+    LostHost,
 }
 
 impl Fault {
-    fn needs_shards(self) -> bool {
-        matches!(self, Self::ShardOutage | Self::AddShardMember)
+    fn is_for_every_run(self) -> bool {
+        !matches!(self, Self::ShardOutage | Self::AddShardMember | Self::LostHost)
     }
 }
 
@@ -83,7 +87,7 @@ impl FaultInjector {
     pub fn new(random: &SeededRandom) -> Self {
         let probability = random.choose_item(&[0.2, 0.4, 0.8]);
         let mut enabled_faults = Fault::VARIANTS.to_vec();
-        enabled_faults.retain(|fault| !fault.needs_shards() && random.sample_bool(probability));
+        enabled_faults.retain(|fault| fault.is_for_every_run() && random.sample_bool(probability));
         enabled_faults.push(random.choose_item(&[Fault::Crash, Fault::Partition]));
         Self {
             enabled_faults,
@@ -102,6 +106,12 @@ impl FaultInjector {
         injector.enabled_faults.extend(faults.into_iter().filter(|_| random.sample_bool(0.5)));
         injector.next_fault_at = random.sample_millis(0..8000);
         injector
+    }
+
+    pub fn with_lost_hosts(mut self) -> Self {
+        let count = self.enabled_faults.len().div_ceil(4);
+        self.enabled_faults.extend([Fault::LostHost, Fault::Crash].repeat(count));
+        self
     }
 
     /// Stops every member of a shard without voters until the next healing, and returns that shard.
@@ -299,6 +309,7 @@ impl FaultInjector {
             Fault::WipedDisk
             | Fault::RolledBackDisk
             | Fault::CorruptFile
+            | Fault::LostHost
             | Fault::DivergentReplica => {
                 self.damage_host(simulation, fault, index, outage)?;
             }
@@ -352,6 +363,19 @@ impl FaultInjector {
         let is_damaged = |host: &&Host| host.index == index || host.damaged_at_index.is_some();
         if simulation.hosts.iter().filter(is_damaged).count() > self.get_damage_limit(simulation) {
             return None;
+        }
+        if fault == Fault::LostHost {
+            // A cluster forms only with all of its founders, and a new shard gets no spare.
+            let name = &simulation.hosts[index].config.name;
+            let is_settled = simulation.read_newest_state(|state| {
+                state.last_task_uid().is_some()
+                    && state.list_awaited_shards().values().all(|names| !names.contains(name))
+            });
+            (is_settled? && simulation.hosts.len() < MAX_REPAIR_HOST_COUNT).then_some(())?;
+            simulation.lose_host(index);
+            simulation.hosts[index].damaged_at_index = Some(u64::MAX);
+            simulation.add_spare(Some(simulation.random.choose_item(&ZONES)));
+            return Some(());
         }
         let Simulation { now, random, hosts, checker, base_config, .. } = simulation;
         let host = &mut hosts[index];
@@ -421,7 +445,9 @@ impl FaultInjector {
 
     pub fn update_damage_records(&mut self, simulation: &mut Simulation) {
         for host in &mut simulation.hosts {
-            if host.has_latent_log_damage {
+            if host.is_lost {
+                host.damaged_at_index.take_if(|_| !simulation.checker.lock().is_member(host.index));
+            } else if host.has_latent_log_damage {
                 host.damaged_at_index = Some(simulation.checker.lock().get_committed_index());
             } else if host.damaged_at_index.is_some()
                 && has_recovered(&simulation.checker.lock(), host)

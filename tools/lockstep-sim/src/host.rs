@@ -32,6 +32,8 @@ pub struct Host {
     pub next_outage: Outage,
     /// Whether the operator has asked to remove this member.
     pub is_leaving: bool,
+    /// Whether it leaves by a failure instead, so that the cluster must remove it by itself.
+    pub is_lost: bool,
     /// The newest committed log index when the host last lost data, until it has recovered.
     pub damaged_at_index: Option<u64>,
     /// Whether the host ever lost data. It then counts toward every durability majority.
@@ -91,6 +93,7 @@ impl Host {
             resume_at,
             next_outage: Outage { loses_power: true, ..Outage::default() },
             is_leaving: false,
+            is_lost: false,
             damaged_at_index: None,
             was_damaged: false,
             has_latent_log_damage: false,

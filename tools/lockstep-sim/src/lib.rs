@@ -16,6 +16,7 @@ mod faults;
 mod host;
 #[cfg(test)]
 mod index_storage;
+mod lost_hosts;
 mod model_search;
 mod run;
 #[cfg(test)]
@@ -58,6 +59,11 @@ pub fn run_seed(seed: u64) -> Result<RunSummary, String> {
 /// Like [`run_seed`], with a cluster that has or gains shards.
 pub fn run_sharded_seed(seed: u64) -> Result<RunSummary, String> {
     run_isolated(seed, move || run::run_sharded_simulation(seed))
+}
+
+/// Like [`run_seed`], with spares, a short replacement timeout and hosts that never return.
+pub fn run_repair_seed(seed: u64) -> Result<RunSummary, String> {
+    run_isolated(seed, move || run::run_repair_simulation(seed))
 }
 
 fn run_isolated<T: Send + 'static>(

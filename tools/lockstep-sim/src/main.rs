@@ -21,17 +21,24 @@ struct Arguments {
     /// Simulates clusters with shards. A seed then selects another run.
     #[arg(long)]
     shards: bool,
+    /// Simulates spares and lost hosts, with and without shards. A seed then selects another run.
+    #[arg(long, conflicts_with = "shards")]
+    repair: bool,
     /// Prints the log with this filter, such as `info,openraft=off`.
     #[arg(long)]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, shards, log } = Arguments::parse();
+    let Arguments { seed, count, shards, repair, log } = Arguments::parse();
     if let Some(filter) = log {
         lockstep_sim::install_logger(&filter);
     }
-    let run_seed = if shards { lockstep_sim::run_sharded_seed } else { lockstep_sim::run_seed };
+    let run_seed = match (shards, repair) {
+        (true, _) => lockstep_sim::run_sharded_seed,
+        (_, true) => lockstep_sim::run_repair_seed,
+        _ => lockstep_sim::run_seed,
+    };
     let summaries: Vec<_> = (seed..seed.saturating_add(count))
         .par_bridge()
         .filter_map(|seed| {

@@ -4,18 +4,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use lockstep_cluster::ClusterConfig;
 use lockstep_tasks::FIRST_SHARD;
 use lockstep_types::ShardId;
 
 use crate::RunSummary;
 use crate::config::PAYLOAD_DIRECTORY;
 use crate::faults::FaultInjector;
+use crate::lost_hosts::ZONES;
 use crate::sharded_workload::{create_index_creation, start_random_split};
 use crate::simulation::Simulation;
 use crate::workload::{Workload, start_request};
 
 const FAULT_PERIOD: Duration = Duration::from_secs(25);
 const SHARDED_FAULT_PERIOD: Duration = Duration::from_secs(35);
+const REPAIR_FAULT_PERIOD: Duration = Duration::from_secs(45);
+/// Voters that have no leader after this time wait for an operator.
+const ELECTION_PERIOD: Duration = Duration::from_secs(8);
 /// This many members that ask for a shard are enough to create it.
 const FULL_SHARD_MEMBER_COUNT: usize = 3;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -73,6 +78,50 @@ pub fn run_sharded_simulation(seed: u64) -> RunSummary {
         }
         simulation.checker.lock().count_event("runs with progress without a shard");
         faults.heal_faults(simulation);
+    }
+    finish_run(simulation, &workload)
+}
+
+/// Outages outlast the replacement timeout, so members are also replaced, and then return. At the end
+/// no lost host is a member, and every other host has the role of its flags or a lost host's position.
+pub fn run_repair_simulation(seed: u64) -> RunSummary {
+    let has_shards = seed.is_multiple_of(2);
+    let simulation =
+        &mut if has_shards { Simulation::with_shards(seed) } else { Simulation::new(seed) };
+    let random = simulation.random.clone();
+    let timeout = Duration::from_millis(random.choose_item(&[2000, 2000, 4000]));
+    simulation.base_config.replacement_timeout = timeout;
+    for host in &mut simulation.hosts {
+        host.config.replacement_timeout = timeout;
+        host.config.zone = Some(random.choose_item(&ZONES).into());
+    }
+    for _ in 0..random.sample_range(0..4) {
+        simulation.add_spare(Some(random.choose_item(&ZONES)));
+    }
+    let faults = if has_shards { FaultInjector::with_shards } else { FaultInjector::new };
+    let (mut faults, workload) = (faults(&random).with_lost_hosts(), Workload::new(&random));
+    while simulation.now < REPAIR_FAULT_PERIOD {
+        simulation.run_steps(OPERATOR_INTERVAL, |simulation| {
+            faults.inject_due_faults(simulation);
+            workload.start_due_operations(simulation);
+        });
+        workload.run_operator(simulation);
+        if has_shards && random.sample_bool(0.03) {
+            start_random_split(simulation);
+        }
+        if simulation.read_newest_state(|state| state.last_task_uid()).flatten().is_some()
+            && random.sample_bool(0.02)
+        {
+            simulation.set_join_addresses();
+        }
+    }
+    faults.heal_faults(simulation);
+    if simulation.hosts.iter().any(|host| host.is_lost) {
+        simulation.set_join_addresses();
+        // The operator may have removed a member whose position a spare had taken.
+        (0..2).for_each(|_| _ = simulation.add_spare(None));
+        simulation.run_steps(ELECTION_PERIOD, |_| {});
+        simulation.restart_awaited_hosts();
     }
     finish_run(simulation, &workload)
 }
@@ -169,8 +218,6 @@ fn check_progress(
 /// retention floor and orphan deletion have freed every payload (F1, F2, F3).
 pub fn check_convergence(simulation: &Simulation) -> Result<(), String> {
     let task_count = simulation.checker.lock().get_task_count();
-    let expected_members: BTreeSet<_> =
-        simulation.list_members().map(|host| (&host.config.name, host.config.is_voting)).collect();
     for host in simulation.list_members() {
         let require = |condition: bool, problem: &str| {
             if condition { Ok(()) } else { Err(format!("{} {problem}", host.config.name)) }
@@ -179,6 +226,22 @@ pub fn check_convergence(simulation: &Simulation) -> Result<(), String> {
             return require(false, "is not running");
         };
         let view = node.consensus().get_view();
+        let find_assignment = |name: &str| {
+            view.members.values().find(|member| member.name == name)?.assignment.as_ref()
+        };
+        let expected_members = BTreeSet::from_iter(simulation.list_members().map(|host| {
+            let ClusterConfig { name, is_voting, .. } = &host.config;
+            (name, find_assignment(name).map_or(*is_voting, |it| it.shard == FIRST_SHARD))
+        }));
+        let assignment = find_assignment(&host.config.name);
+        let is_position_vacant = assignment.is_none_or(|it| {
+            simulation.list_members().all(|owner| owner.config.name != it.position)
+                || node.read_state(|state| {
+                    state.get_member_shard(&it.position)
+                        != state.get_member_shard(&host.config.name)
+                })
+        });
+        require(is_position_vacant, "has the position of a member that has returned")?;
         let members = view.members.iter().map(|(id, member)| (&member.name, view.is_voter(*id)));
         let is_settled = view.voter_sets.len() == 1 && members.len() == expected_members.len();
         let is_expected = is_settled && expected_members == members.collect();
@@ -193,8 +256,12 @@ pub fn check_convergence(simulation: &Simulation) -> Result<(), String> {
         });
         require(is_layout_settled, "shows a shard that is suspended or not yet created")?;
         let position = process.engine.get_version().and_then(|version| version.position);
-        require(position == finished, "has not published the last batch")?;
-        require(node.replica().leases.is_fresh(), "has no read lease")?;
+        if host.config.is_spare && assignment.is_none() {
+            require(position.is_none(), "is an idle spare with data")?;
+        } else {
+            require(position == finished, "has not published the last batch")?;
+            require(node.replica().leases.is_fresh(), "has no read lease")?;
+        }
         let file_count = host.disk.lock_image().list_files(PAYLOAD_DIRECTORY).count();
         require(file_count == 0, "still has payload files")?;
         require(node.payloads().get_usage().payload_count == 0, "still has journal records")?;

@@ -93,7 +93,10 @@ impl Workload {
             if has_outdated_flags && random.sample_bool(0.1) {
                 host.request_shutdown();
             }
-            if host.is_leaving && simulation.checker.lock().is_member(index) {
+            // No spare gets past a task that crashes every replica, and `fail-task` may wait for a lost host.
+            let refusal = simulation.checker.lock().fail_task_refusal.clone().unwrap_or_default();
+            host.is_lost &= !refusal.contains(&format!("`{}`", host.config.name));
+            if host.is_leaving && !host.is_lost && simulation.checker.lock().is_member(index) {
                 let name = host.config.name.clone();
                 let host = simulation.choose_member();
                 host.spawn_operation(|node| async move { node.remove_member(&name).await });

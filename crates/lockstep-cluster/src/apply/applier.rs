@@ -22,7 +22,7 @@ use super::attempts::{AttemptCounter, clear_attempts, open_attempt_counter};
 use super::peer_batches::{BatchCopy, fetch_batch};
 use super::plan::{PlannedBatch, ShardGoal, ShardedPlan};
 use super::restorer::Restorer;
-use super::step::{Step, select_step};
+use super::step::{Step, select_spare_step, select_step};
 use super::verifier::verify_progress;
 use crate::lease::LeaseHolder;
 use crate::read::PeerMonitor;
@@ -165,6 +165,7 @@ impl Applier {
                     self.restorer.replace_unreadable_files().await;
                     Ok(())
                 }
+                Step::Erase => self.restorer.erase_state().await.map_err(Into::into),
                 Step::Transfer => self.transfer_snapshot().await,
                 Step::Apply { batch, session_nonce } => {
                     self.apply_within_attempt_limit(batch, None, session_nonce, &attempts).await
@@ -198,6 +199,12 @@ impl Applier {
             });
         }
         let node_id = self.context.consensus.get_view().node_id;
+        if self.context.is_idle_spare(state) {
+            let progress = self.state.get_progress();
+            self.state.set_empty_spare_id(progress.is_empty().then_some(node_id));
+            return select_spare_step(&progress, state, node_id);
+        }
+        self.state.set_empty_spare_id(None);
         select_step(&self.state.get_progress(), state, node_id, |uid| {
             self.peers.list_batch_sources(uid)
         })
@@ -473,7 +480,10 @@ impl Applier {
 
     async fn transfer_if_replay_is_too_slow(&self) {
         let backlog = self.measure_backlog();
-        if backlog.batch_count > 0 && self.state.get_progress().pending_restore.is_none() {
+        if backlog.batch_count > 0
+            && self.state.get_progress().pending_restore.is_none()
+            && !self.context.consensus.read_state(|state| self.context.is_idle_spare(state))
+        {
             if self.snapshots.observe_backlog(backlog) {
                 return self.snapshots.transfer_if_faster(backlog).await;
             }

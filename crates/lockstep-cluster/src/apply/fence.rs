@@ -53,7 +53,9 @@ pub(crate) async fn fence_task(context: &ReplicaContext, task_uid: TaskUid) -> R
     let view = context.consensus.get_view();
     // A node that has lost its disk has two ids, and answers for both.
     let mut exposures = BTreeMap::new();
-    for (id, member) in &view.members {
+    // An idle spare has applied nothing under its id, and makes no attempt that would end its doubt.
+    let is_idle = |id| context.consensus.read_state(|state| state.is_idle_spare(id)) == Some(true);
+    for (id, member) in view.members.iter().filter(|(id, _)| !is_idle(**id)) {
         let exposure = exposures.entry(member.name.as_str()).or_insert(TaskExposure::Unknown);
         if let Some(Ok(response)) = responses.get(id) {
             *exposure = *response;

@@ -126,7 +126,12 @@ impl Restorer {
         {
             return Err(no_source);
         }
+        Ok(self.erase_state().await?)
+    }
+
+    /// Deletes the index files, and publishes an empty version.
+    pub async fn erase_state(&self) -> Result<(), EngineError> {
         self.state.withdraw_state().await?;
-        Ok(self.load_checkpoint().await?)
+        self.load_checkpoint().await
     }
 }

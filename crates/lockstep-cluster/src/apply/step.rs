@@ -9,6 +9,8 @@ use crate::replica::{BatchRevision, Progress, Restore, count_batches, get_node_r
 pub(super) enum Step {
     Restore(Restore),
     ReplaceUnreadableFiles,
+    /// The node is an idle spare, and has the data of its last assignment.
+    Erase,
     /// The next batch is below the retention floor.
     Transfer,
     Apply {
@@ -45,6 +47,19 @@ pub(super) fn select_step(
         return Some(Step::Apply { batch, session_nonce: progress.session_nonce });
     }
     Some(list_batch_sources(uid)).filter(|addresses| !addresses.is_empty()).map(Step::CopyFrom)
+}
+
+/// Like [`select_step`], for a node that `state` shows as an idle spare. After a restart, `state` may
+/// predate an assignment. Before its admission, the node may yet get the shard of its name.
+pub(super) fn select_spare_step(
+    progress: &Progress,
+    state: &TaskState,
+    node_id: NodeId,
+) -> Option<Step> {
+    if progress.has_passed_read_barrier && state.get_member_record(node_id).is_some() {
+        return (!progress.is_empty()).then_some(Step::Erase);
+    }
+    progress.pending_restore.filter(|it| *it == Restore::FromLocalCheckpoint).map(Step::Restore)
 }
 
 /// Whether the log has confirmed the replica's state, and the undecided batch lacks its report.

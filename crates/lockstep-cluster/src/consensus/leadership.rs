@@ -102,8 +102,8 @@ impl Consensus {
     }
 
     /// Hands the leadership of `term` to the first of `target_ids` that is ready to lead, or to the
-    /// most up-to-date voter if the list is empty. Returns whether that node then leads. A degraded
-    /// voter is tried last. Writes are not interrupted unless a voter is ready.
+    /// most up-to-date voter, preferably of another zone, if the list is empty. Returns whether that
+    /// node then leads. A degraded voter is tried last. Writes are not interrupted unless a voter is ready.
     pub(crate) async fn transfer_leadership(&self, term: u64, target_ids: &[NodeId]) -> bool {
         let view = self.get_view();
         // No member counts as responsive while the leader's own round trip is near its lease.
@@ -116,7 +116,12 @@ impl Consensus {
                 && view.is_voter(*id)
                 && view.voter_sets.iter().all(|voters| voters.contains(id))
         });
-        candidates.sort_by_key(|(_, log_index)| std::cmp::Reverse(*log_index));
+        // Whatever makes this node hand over may affect its whole zone.
+        let own_zone = self.context.config.zone.as_ref().filter(|_| target_ids.is_empty());
+        candidates.sort_by_key(|(id, log_index)| {
+            let is_in_own_zone = own_zone.is_some() && view.members[id].zone.as_ref() == own_zone;
+            (is_in_own_zone, std::cmp::Reverse(*log_index))
+        });
         let mut queue = VecDeque::from_iter(candidates.into_iter().map(|(id, _)| (id, false)));
         while let Some((id, is_deferred)) = queue.pop_front() {
             let applied_index = self.get_applied().index;
@@ -124,7 +129,7 @@ impl Consensus {
             let is_ready = peer.view.node_id == id
                 && peer.may_campaign
                 && peer.is_verified
-                && peer.member.is_voting
+                && peer.member.clone().with_assignment_of(&view.members[&id]).is_voting
                 && peer.last_log_id.index() >= Some(applied_index);
             if peer.is_degraded && !is_deferred {
                 queue.push_back((id, true));

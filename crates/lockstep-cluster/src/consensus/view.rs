@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_tasks::{FIRST_SHARD, MemberRecord};
+use lockstep_tasks::{Assignment, FIRST_SHARD, MemberRecord};
 use lockstep_types::{NodeId, ShardId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,11 @@ pub struct Member {
     /// The member's failure domain.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_spare: bool,
+    /// Set by the leader, on a spare. A new id of the name inherits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assignment: Option<Assignment>,
 }
 
 fn is_first_shard(shard: &ShardId) -> bool {
@@ -44,8 +49,25 @@ fn is_first_shard(shard: &ShardId) -> bool {
 
 impl Member {
     pub(crate) fn to_record(&self) -> MemberRecord {
-        let (name, requested_shard) = (self.name.clone(), Some(self.requested_shard));
-        MemberRecord { name, is_voting: self.is_voting, requested_shard }
+        MemberRecord {
+            name: self.name.clone(),
+            is_voting: self.is_voting,
+            requested_shard: (!self.is_spare).then_some(self.requested_shard),
+            assignment: self.assignment.clone(),
+        }
+    }
+
+    /// Returns the name of the member that this spare replaces, or else its own.
+    pub(crate) fn get_position(&self) -> &str {
+        self.assignment.as_ref().map_or(&self.name, |assignment| &assignment.position)
+    }
+
+    /// Overrides the flags of a spare with the assignment in `record`.
+    pub(crate) fn with_assignment_of(self, record: &Self) -> Self {
+        match record.assignment.clone().filter(|_| self.is_spare) {
+            None => self,
+            assignment => Self { assignment, is_voting: record.is_voting, ..self },
+        }
     }
 
     pub(crate) fn from_config(config: &ClusterConfig) -> Self {
@@ -60,6 +82,8 @@ impl Member {
             move_id: None,
             requested_shard: config.requested_shard,
             zone: config.zone.clone(),
+            is_spare: config.is_spare,
+            assignment: None,
         }
     }
 }

@@ -53,7 +53,12 @@ impl ViewPublisher {
     pub fn is_recorded(&self, node_id: NodeId, member: &Member) -> bool {
         self.recorded_members.lock().get(&node_id).is_some_and(|record| {
             let Member { added_after_index, move_id, .. } = *record;
-            *record == Member { added_after_index, move_id, ..member.clone() }
+            *record
+                == Member {
+                    added_after_index,
+                    move_id,
+                    ..member.clone().with_assignment_of(record)
+                }
         })
     }
 

@@ -376,12 +376,14 @@ impl LeaseHolder {
         let retention = self.retention.build_report();
         let catch_up_stage = self.snapshots.get_catch_up_stage();
         self.context.payloads.set_catching_up(self.snapshots.is_catching_up());
+        let is_idle = self.context.consensus.read_state(|state| self.context.is_idle_spare(state));
         let (base, last_copy);
         let request = {
             let progress = self.state.get_progress();
             base = progress.unverified_base;
             last_copy = progress.copied_batches.back().map(|batch| batch.position);
-            let can_use_lease = progress.has_verified_base() && !progress.is_shutting_down;
+            let can_use_lease =
+                progress.has_verified_base() && !progress.is_shutting_down && !is_idle;
             LeaseRequest {
                 report: self.build_report(&progress),
                 can_use_lease,

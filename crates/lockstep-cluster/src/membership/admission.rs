@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_runtime::{Lane, Request};
-use lockstep_tasks::{FIRST_SHARD, LogPosition, TaskState};
+use lockstep_tasks::{FIRST_SHARD, LogPosition, SHARDS_VERSION, TaskState};
 use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,8 @@ enum Admission {
     Replaced,
     /// The same, and its successor is running. A new id would evict that node at its next restart.
     Superseded,
+    /// A repair has removed this id, and the node may rejoin under a new one.
+    RemovedByRepair,
     /// The leader of this term lacks the entry that the node has applied.
     Forked(u64),
     Refused(String),
@@ -88,7 +90,8 @@ impl Admissions {
             } else if self.node.consensus.is_recorded(view.node_id, &member)
                 && view.leader_id.is_some()
             {
-                let is_waiting = member.is_voting != view.is_voter(view.node_id);
+                let is_waiting = (view.members.get(&view.node_id))
+                    .is_some_and(|record| record.is_voting != view.is_voter(view.node_id));
                 let blocker = match is_waiting.then(|| find_role_blocker(&view, view.node_id)) {
                     Some(None) => find_absence_blocker(&self.node, &view).await,
                     blocker => blocker.flatten(),
@@ -120,6 +123,12 @@ impl Admissions {
         {
             Ok(Ok(Admission::Admitted)) => self.node.consensus.set_membership_blocker(None),
             Ok(Ok(Admission::Replaced)) => self.node.consensus.retire_id(node_id),
+            Ok(Ok(Admission::RemovedByRepair)) => {
+                tracing::warn!(
+                    "a repair has removed this node from the cluster; it rejoins by itself"
+                );
+                self.node.consensus.retire_id(node_id);
+            }
             Ok(Ok(Admission::Superseded)) => self.node.consensus.record_supersession().await,
             Ok(Ok(Admission::Forked(term))) => self.node.consensus.report_fork(applied, term),
             Ok(Ok(Admission::Refused(cause))) => {
@@ -154,8 +163,11 @@ impl Admissions {
         let is_member = previous_ids.remove(&node_id);
         let is_removed = added_after_index
             .is_none_or(|added| added > 0 && applied_index.is_some_and(|applied| applied <= added));
+        let may_rejoin = self.node.read_state(|state| state.may_rejoin(name));
         if self.node.consensus.is_recorded(node_id, &member) {
             return Ok(Admission::Admitted);
+        } else if was_admitted && may_rejoin {
+            return Ok(Admission::RemovedByRepair);
         } else if !is_member && was_admitted && is_removed {
             return Ok(Admission::Refused(format!(
                 "`{name}` was removed from the cluster; to add it again, start it with an empty \
@@ -176,11 +188,18 @@ impl Admissions {
                 member.engine_version
             )));
         }
+        if member.is_spare && cluster_version < SHARDS_VERSION {
+            return Ok(Admission::Refused(format!(
+                "`--spare` needs cluster version {SHARDS_VERSION}, and the cluster has version \
+                 {cluster_version}"
+            )));
+        }
         let is_founder =
             view.members.values().flat_map(|m| &m.founding_peers).any(|p| p.contains(name));
         let is_known = is_member
             || !previous_ids.is_empty()
             || is_founder
+            || may_rejoin
             || self.node.config.peers.contains_key(name);
         if !is_known && member.founding_peers.is_some() {
             return Ok(Admission::Refused(format!(
@@ -205,7 +224,9 @@ impl Admissions {
         let move_id = self.node.consensus.get_recorded_member(node_id).and_then(|record| {
             member.move_id.filter(|_| record.address != *address).or(record.move_id)
         });
+        let namesakes = Vec::from_iter(view.members.values().filter(|it| it.name == *name));
         let member = Member { added_after_index, move_id, ..member };
+        let member = namesakes.into_iter().fold(member, Member::with_assignment_of);
         self.node
             .consensus
             .change_membership(term, MembershipChange::SetMember(node_id, member))

@@ -24,7 +24,7 @@ use lockstep_types::ApiError;
 pub(crate) use shards::list_awaited_splits;
 pub(crate) use splits::admit_split;
 pub(crate) use version::{check_peer_releases, raise_initial_version};
-use voters::VoterChanges;
+pub(crate) use voters::{VoterChanges, find_role_blocker, find_shrink_blocker};
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;
@@ -32,7 +32,7 @@ use crate::write::Writer;
 
 pub(crate) struct Membership {
     node: Arc<NodeContext>,
-    voters: Arc<VoterChanges>,
+    pub voters: Arc<VoterChanges>,
     watchdog: Arc<Watchdog>,
 }
 

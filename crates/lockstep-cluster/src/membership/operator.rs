@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use lockstep_tasks::ApiKeyIdentity;
+use lockstep_tasks::{ApiKeyIdentity, Command, SHARDS_VERSION, TaskState};
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::shards::check_removal;
 use super::voters::{VoterChanges, find_shrink_blocker};
-use crate::consensus::MembershipChange;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
 use crate::read_barrier::{confirm_authorizing_key, pass_read_barrier};
@@ -40,8 +39,8 @@ impl LeaderRequest for RemoveMember {
         changes.end_interrupted_change(term).await?;
         confirm_authorizing_key(node, term, self.authorizing_key).await?;
         let view = node.consensus.get_view();
-        let (ids, voters) = (view.find_member_ids(&self.name), &view.voter_sets[0]);
-        let (remaining_voters, learners) = (voters - &ids, &ids - voters);
+        let ids = view.find_member_ids(&self.name);
+        let remaining_voters = &view.voter_sets[0] - &ids;
         if remaining_voters.is_empty() {
             let message = format!("`{}` is the only voter, so it cannot be removed.", self.name);
             return Err(AttemptError::from_bad_request(message));
@@ -51,15 +50,10 @@ impl LeaderRequest for RemoveMember {
             return Err(AttemptError::from_bad_request(message));
         }
         check_removal(changes, term, &self.name, &ids, deadline).await?;
-        if remaining_voters != *voters {
-            changes.change_voters(term, remaining_voters, false, deadline).await?;
+        if node.read_state(TaskState::cluster_version) >= SHARDS_VERSION {
+            node.consensus.propose(term, Command::ForbidRejoin { name: self.name }).await?;
         }
-        if !learners.is_empty() {
-            node.consensus
-                .change_membership(term, MembershipChange::RemoveLearners(learners))
-                .await?;
-        }
-        Ok(())
+        changes.remove_ids(term, &ids, remaining_voters, deadline).await
     }
 }
 
@@ -121,7 +115,10 @@ pub(super) async fn remove_member(
 ) -> Result<(), ApiError> {
     let node = &changes.node;
     // The leader accepts an unknown name, because it cannot tell a retry from a mistake.
-    if pass_read_barrier(node).await && node.consensus.get_view().find_member_ids(name).is_empty() {
+    if pass_read_barrier(node).await
+        && node.consensus.get_view().find_member_ids(name).is_empty()
+        && !node.read_state(|state| state.may_rejoin(name))
+    {
         let message = format!("The cluster has no member named `{name}`.");
         return Err(ApiError::new(ErrorCode::BadRequest, message));
     }

@@ -37,10 +37,13 @@ fn collect_voters(view: &ClusterView) -> BTreeSet<NodeId> {
 }
 
 /// Returns the voters once `node_id` has the role that it asks for and has replaced every other id
-/// of its name.
+/// of its name. A learner also replaces the voter of its position.
 fn compute_requested_voters(view: &ClusterView, node_id: NodeId) -> BTreeSet<NodeId> {
     let Some(member) = view.members.get(&node_id) else { return collect_voters(view) };
     let mut voters = &collect_voters(view) - &view.find_member_ids(&member.name);
+    if member.is_voting && !view.is_voter(node_id) {
+        voters.retain(|id| view.members[id].get_position() != member.get_position());
+    }
     voters.extend(member.is_voting.then_some(node_id));
     voters
 }
@@ -73,7 +76,7 @@ fn find_growth_blocker(view: &ClusterView, learner_id: NodeId) -> Option<String>
 
 /// Explains why I10 forbids shrinking the voter set to `voters`: the other voters would become a
 /// majority without the founders. One member with `--join` keeps all that list it from founding.
-pub(super) fn find_shrink_blocker(view: &ClusterView, voters: &BTreeSet<NodeId>) -> Option<String> {
+pub(crate) fn find_shrink_blocker(view: &ClusterView, voters: &BTreeSet<NodeId>) -> Option<String> {
     let can_found_second_cluster = |peers: &BTreeSet<String>, voters: &BTreeSet<NodeId>| {
         let unlisted = voters.iter().filter(|id| !peers.contains(&view.members[id].name));
         let mut listed = view.members.values().filter(|member| peers.contains(&member.name));
@@ -102,7 +105,7 @@ pub(super) fn find_shrink_blocker(view: &ClusterView, voters: &BTreeSet<NodeId>)
 }
 
 /// Explains why I10 forbids giving `node_id` the role that it asks for.
-pub(super) fn find_role_blocker(view: &ClusterView, node_id: NodeId) -> Option<String> {
+pub(crate) fn find_role_blocker(view: &ClusterView, node_id: NodeId) -> Option<String> {
     find_growth_blocker(view, node_id)
         .or_else(|| find_shrink_blocker(view, &compute_requested_voters(view, node_id)))
 }
@@ -131,7 +134,7 @@ pub(super) async fn find_absence_blocker(node: &NodeContext, view: &ClusterView)
     })
 }
 
-pub(super) struct VoterChanges {
+pub(crate) struct VoterChanges {
     pub node: Arc<NodeContext>,
     /// Held by the leader throughout each membership change.
     pub change_lock: tokio::sync::Mutex<()>,
@@ -173,7 +176,13 @@ impl VoterChanges {
             .all(|(id, _)| members.get(&id).is_some_and(|index| *index >= membership_index));
         let mut ids = Vec::from_iter(members.into_keys().chain([view.node_id]));
         // A demotion may lack its majority until a learner has replaced a lost voter.
-        ids.sort_by_key(|id| view.is_voter(*id));
+        // The learner whose zone has the fewest voters is promoted first.
+        ids.sort_by_key(|id| {
+            let get_zone = |id: &NodeId| view.members.get(id).map(|member| &member.zone);
+            let zone_count =
+                current_voters.iter().filter(|it| get_zone(it) == get_zone(id)).count();
+            (view.is_voter(*id), zone_count)
+        });
         for id in ids {
             let voters = compute_requested_voters(&view, id);
             if voters == current_voters || voters.is_empty() {
@@ -238,6 +247,26 @@ impl VoterChanges {
         let prepared = self.node.consensus.propose(term, command).await?;
         self.wait_for_ready_voters(term, &voters, prepared.log_index, deadline).await?;
         Ok(self.set_voters(term, voters, keeps_removed_as_learners).await?)
+    }
+
+    /// Removes the members `ids`, and makes `voters` the voter set. The caller holds `change_lock`.
+    pub async fn remove_ids(
+        &self,
+        term: u64,
+        ids: &BTreeSet<NodeId>,
+        voters: BTreeSet<NodeId>,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        let current_voters = collect_voters(&self.node.consensus.get_view());
+        if voters != current_voters {
+            self.change_voters(term, voters, false, deadline).await?;
+        }
+        let learners = ids - &current_voters;
+        if !learners.is_empty() {
+            let change = MembershipChange::RemoveLearners(learners);
+            self.node.consensus.change_membership(term, change).await?;
+        }
+        Ok(())
     }
 
     async fn set_voters(

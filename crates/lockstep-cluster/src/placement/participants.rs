@@ -33,6 +33,7 @@ pub(crate) struct Participants {
 impl Participants {
     pub fn new(state: &TaskState, view: &ClusterView, operation: &IndexOperation) -> Self {
         let mut member_ids = BTreeSet::from_iter(view.members.keys().copied());
+        member_ids.retain(|id| state.is_idle_spare(*id) != Some(true));
         let (mut shard_members, mut voter_sets) = (Vec::new(), view.voter_sets.clone());
         if state.is_sharded() {
             let mut shards = state.list_operation_shards(operation, None);

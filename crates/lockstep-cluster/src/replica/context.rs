@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{CallError, DiskSpace, Endpoint, NetworkError, Priority, Request, Runtime};
+use lockstep_tasks::TaskState;
 use lockstep_types::{BatchUid, EngineError, IndexEngine, NodeId, ShardId};
 use tokio::time::Instant;
 
@@ -23,6 +24,7 @@ const RECONNECTION_DELAY: Duration = Duration::from_millis(15);
 pub(crate) struct ReplicaContext {
     pub config: ReplicaConfig,
     pub name: String,
+    pub is_spare: bool,
     pub data_directory: PathBuf,
     pub max_task_history: u64,
     pub runtime: Runtime,
@@ -45,6 +47,11 @@ impl ReplicaContext {
     pub fn get_own_shard(&self) -> Option<ShardId> {
         let node_id = self.consensus.get_view().node_id;
         self.consensus.read_state(|state| state.get_node_shard(node_id))
+    }
+
+    /// Whether this node holds no shard, or would be admitted without one.
+    pub fn is_idle_spare(&self, state: &TaskState) -> bool {
+        state.is_idle_spare(self.consensus.get_view().node_id).unwrap_or(self.is_spare)
     }
 
     /// Returns the other members that hold the same data as this node.

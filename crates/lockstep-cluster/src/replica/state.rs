@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use lockstep_runtime::Priority;
 use lockstep_tasks::TaskState;
-use lockstep_types::{AppliedPosition, BatchUid, Digest, EngineError, ShardId, TaskUid};
+use lockstep_types::{AppliedPosition, BatchUid, Digest, EngineError, NodeId, ShardId, TaskUid};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -54,6 +54,8 @@ pub(crate) struct Progress {
     pub shard_work: ShardWork,
     /// Whether index files are unreadable. The node serves on while it copies them from a peer.
     pub needs_replacement: bool,
+    /// Whether the task state includes every entry that was committed before this process started.
+    pub has_passed_read_barrier: bool,
     pub is_shutting_down: bool,
 }
 
@@ -71,6 +73,7 @@ impl Progress {
             copied_batches: VecDeque::new(),
             shard_work: ShardWork::default(),
             needs_replacement: false,
+            has_passed_read_barrier: false,
             is_shutting_down: false,
         }
     }
@@ -78,6 +81,10 @@ impl Progress {
     /// Whether the published version descends from a state that the log confirms.
     pub fn has_verified_base(&self) -> bool {
         self.pending_restore.is_none() && self.unverified_base.is_none()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending_restore.is_none() && self.staged_position.is_none()
     }
 
     /// Whether the index may hold a batch that the local log lacks.
@@ -148,6 +155,8 @@ struct Activity {
     last_progress_at: Duration,
     /// The batch at which the state last proved divergent or corrupt.
     last_fault_batch: Option<BatchUid>,
+    /// The id under which the node is an idle spare without index data.
+    empty_spare_id: Option<NodeId>,
 }
 
 pub(crate) struct ReplicaState {
@@ -352,6 +361,14 @@ impl ReplicaState {
 
     pub fn set_phase(&self, phase: ApplierPhase) {
         self.activity.lock().phase = phase;
+    }
+
+    pub fn is_empty_spare(&self, node_id: NodeId) -> bool {
+        self.activity.lock().empty_spare_id == Some(node_id)
+    }
+
+    pub fn set_empty_spare_id(&self, node_id: Option<NodeId>) {
+        self.activity.lock().empty_spare_id = node_id;
     }
 
     pub fn get_counters(&self) -> ReplicaCounters {

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use lockstep_cluster::NodeStatus;
 use lockstep_cluster::consensus::Role;
 use lockstep_cluster::replica::{ApplierPhase, CatchUpStage, MemberCondition};
+use lockstep_cluster::{NodeStatus, RepairStatus};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -24,6 +24,7 @@ pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     register_node_metrics(&mut registry, &status);
     register_member_metrics(&mut registry, api, &status);
     register_shard_metrics(&mut registry, &status);
+    register_repair_metrics(&mut registry, &status.repair);
     register_handover_metrics(&mut registry, api);
     register_task_metrics(&mut registry, api, &status);
     register_index_metrics(&mut registry, api);
@@ -157,6 +158,23 @@ fn register_shard_metrics(registry: &mut Registry, status: &NodeStatus) {
     registry.register("shard_suspended", "1 while writes to the shard are refused", suspended);
     registry.register("shard_indexes", "Indexes that the shard holds whole or in part", indexes);
     registry.register("shard_document_bytes", "Size of the shard's documents as JSON", bytes);
+}
+
+#[rustfmt::skip]
+fn register_repair_metrics(registry: &mut Registry, status: &RepairStatus) {
+    let running_count = status.replacements.iter().filter(|it| !it.is_complete).count();
+    let unreplaced_count = status.silent_members.iter().filter(|it| it.blocker.is_some()).count();
+    for (name, help, count) in [
+        ("idle_spares", "Spares that answer and replace no member", status.idle_spares.len()),
+        ("assigned_spares", "Spares that have the position of a member", status.replacements.len()),
+        ("running_replacements", "Those of them that share it with another member", running_count),
+        ("unreplaced_members", "Lost members without a replacement", unreplaced_count),
+        ("irreplaceable_voters", "Voters whose replacement needs --join on a founder", status.irreplaceable_voters.len()),
+    ] {
+        registry.register(name, help, ConstGauge::new(count as i64));
+    }
+    let help = "Spares that this node assigned, and lost members that it removed, as the leader";
+    registry.register("repairs", help, ConstCounter::new(status.repair_count));
 }
 
 fn register_handover_metrics(registry: &mut Registry, api: &Api) {

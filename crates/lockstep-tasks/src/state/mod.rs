@@ -26,7 +26,7 @@ use self::decisions::{decide_batch, revise_task, suspend_shard};
 use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
 pub use self::shard_recovery::RecoveredBatch;
-pub use self::splits::{SHARDS_VERSION, SplitBlocker};
+pub use self::splits::{FAULT_TOLERANT_MEMBER_COUNT, SHARDS_VERSION, SplitBlocker};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
 use crate::layout::Layout;
@@ -185,6 +185,10 @@ impl TaskState {
             }
             Command::SetDefaultPartitions { count } => {
                 self.header.layout.default_partition_count = Some(count);
+                Ok(Reply::Applied)
+            }
+            Command::ForbidRejoin { name } => {
+                self.forbid_rejoin(name);
                 Ok(Reply::Applied)
             }
             Command::QueueWrite(write) => {

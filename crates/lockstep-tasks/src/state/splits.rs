@@ -11,7 +11,7 @@ use crate::{FIRST_SHARD, TaskState};
 pub const SHARDS_VERSION: u32 = 4;
 
 /// With fewer members, the loss of one stops a shard's writes.
-const FAULT_TOLERANT_MEMBER_COUNT: usize = 3;
+pub const FAULT_TOLERANT_MEMBER_COUNT: usize = 3;
 
 /// Why a split task would be rejected.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -61,6 +61,9 @@ pub struct ServeOptions {
     /// shard 0 vote. After the node's first start, only `cluster split` changes its shard
     #[arg(long, value_name = "N", default_value_t = FIRST_SHARD)]
     shard: ShardId,
+    /// Hold no data until the leader assigns this node the position of a lost voter or shard member
+    #[arg(long, requires_if("true", "other_nodes"), conflicts_with_all = ["non_voting", "shard"])]
+    spare: bool,
     /// This node's failure domain, such as a rack or an availability zone
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     zone: Option<String>,
@@ -186,7 +189,8 @@ impl ServeOptions {
             http: HttpConfig { master_key, previous_master_key, tls, ..HttpConfig::default() },
             cluster: ClusterConfig {
                 join_addresses: self.join,
-                is_voting: !self.non_voting && self.shard == FIRST_SHARD,
+                is_spare: self.spare,
+                is_voting: !self.non_voting && !self.spare && self.shard == FIRST_SHARD,
                 requested_shard: self.shard,
                 zone: self.zone,
                 default_partition_count: self.default_partitions,

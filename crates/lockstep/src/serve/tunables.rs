@@ -140,6 +140,9 @@ define_tunables! {
         "Number of crashes on one batch after which replicas retry it one at a time";
     checkpoint_interval_ms(1) => cluster.replica.checkpoint_interval:
         "Period of index checkpoints";
+    replace_after_ms(0) => cluster.replacement_timeout:
+        "The leader replaces a member that is silent for this long by a spare or a surplus member, and \
+         removes a silent read replica; 0 never does";
     pin_timeout_ms(1) => cluster.replica.pin_timeout:
         "How long payloads are retained for a member that makes no progress";
     retention_budget_bytes(0) => cluster.replica.retention_budget_bytes:

@@ -33,6 +33,7 @@ mod self_repair;
 mod shard_layout;
 mod shard_reads;
 mod shard_recovery;
+mod spares;
 mod undo;
 mod undo_failed_tasks;
 mod undo_outcomes;

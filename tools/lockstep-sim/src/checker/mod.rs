@@ -97,6 +97,7 @@ impl Checker {
             node.read_state(|state| {
                 self.check_task_state(applied, state);
                 if is_newest {
+                    self.count_assignments(&observation.view);
                     self.newest_view = observation.view.clone();
                     storage::check_durability(self, state, hosts);
                 }
@@ -111,6 +112,17 @@ impl Checker {
             self.count_event("index snapshots installed");
         }
         self.observations.insert(host.index, observation);
+    }
+
+    fn count_assignments(&mut self, view: &ClusterView) {
+        for (id, member) in view.members.iter().filter(|(_, member)| member.is_spare) {
+            let previous = self.newest_view.members.get(id);
+            if previous.is_some_and(|previous| previous.assignment != member.assignment) {
+                self.count_event("spares assigned");
+            } else if view.is_voter(*id) && !self.newest_view.is_voter(*id) {
+                self.count_event("spares promoted");
+            }
+        }
     }
 
     pub fn check_final_state(&mut self, hosts: &[Host]) {

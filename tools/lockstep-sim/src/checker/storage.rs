@@ -19,6 +19,7 @@ pub struct StorageHistory {
     pub voter_sets: BTreeSet<BTreeSet<NodeId>>,
     floor: Option<AppliedPosition>,
     shard_floors: BTreeMap<ShardId, BatchUid>,
+    shard_members: BTreeMap<ShardId, BTreeSet<String>>,
     /// By file path.
     registrations: BTreeMap<String, Registration>,
     /// The path and the hash of each file or journal record that was deleted while it was not registered.
@@ -88,6 +89,7 @@ pub(super) fn check_durability(checker: &mut Checker, state: &TaskState, hosts: 
 
     check_registrations(checker, state, hosts);
     check_shard_floors(checker, state, hosts);
+    check_shard_removals(checker, state, hosts);
     if let Some(floor) = floor
         && (has_new_floor || has_new_voters)
     {
@@ -120,8 +122,7 @@ fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) 
             let position = find_durable_checkpoint(&host.disk.lock_image());
             host.was_damaged || position.is_some_and(|position| position.batch_uid >= floor)
         };
-        let is_member = |host: &&Host| state.get_member_shard(&host.config.name) == Some(shard);
-        let members = Vec::from_iter(hosts.iter().filter(is_member));
+        let members = list_counted_hosts(state, shard, hosts);
         let holder_count = members.iter().filter(|host| has_checkpoint(host)).count();
         let is_stored = match shard {
             FIRST_SHARD => holds_on_majority(checker, hosts, has_checkpoint),
@@ -139,6 +140,37 @@ fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) 
             state.get_shard_floor(shard) >= Some(batch.uid)
                 || !task.is_payload_read_by(state.find_ancestor_shard(shard, batch.uid))
         });
+    }
+}
+
+/// Returns the members of `shard` without the spares that still wait to replace one.
+fn list_counted_hosts<'a>(state: &TaskState, shard: ShardId, hosts: &'a [Host]) -> Vec<&'a Host> {
+    let ids = state.list_counted_node_ids(shard);
+    let names = ids.iter().filter_map(|id| Some(&state.get_member_record(*id)?.name));
+    let names = BTreeSet::from_iter(names);
+    hosts.iter().filter(|host| names.contains(&host.config.name)).collect()
+}
+
+/// A removal leaves a shard as many copies of its data as it had, or at least two.
+fn check_shard_removals(checker: &mut Checker, state: &TaskState, hosts: &[Host]) {
+    for shard in state.list_shards().filter(|shard| *shard != FIRST_SHARD) {
+        let names = BTreeSet::from_iter(state.list_shard_members(shard).map(str::to_owned));
+        let previous_names = checker.storage.shard_members.insert(shard, names.clone());
+        let previous_names = previous_names.unwrap_or_default();
+        if previous_names.iter().all(|name| state.get_member_shard(name).is_some()) {
+            continue;
+        }
+        checker.count_event("shard members removed");
+        let count_copies = |names: &BTreeSet<String>| {
+            let members = hosts.iter().filter(|host| names.contains(&host.config.name));
+            let holders = members.filter(|host| {
+                let position = find_durable_checkpoint(&host.disk.lock_image());
+                host.was_damaged || position.map(|it| it.batch_uid) >= state.get_shard_floor(shard)
+            });
+            holders.count()
+        };
+        let min_count = count_copies(&previous_names).min(names.len()).min(2);
+        assert!(count_copies(&names) >= min_count, "I8: a removal took a copy of shard {shard}");
     }
 }
 
@@ -207,7 +239,11 @@ pub fn has_recovered(checker: &Checker, host: &Host) -> bool {
     let node_id = node.consensus().get_view().node_id;
     let is_voter = checker.storage.voter_sets.iter().all(|voters| voters.contains(&node_id));
     let members = &checker.newest_view.members;
-    is_voter == host.config.is_voting
+    let record = members.get(&node_id).filter(|_| host.config.is_spare);
+    if record.is_some_and(|record| record.assignment.is_none()) {
+        return members.values().filter(|member| member.name == host.config.name).count() == 1;
+    }
+    is_voter == record.map_or(host.config.is_voting, |record| record.is_voting)
         && members.values().filter(|member| member.name == host.config.name).count() == 1
         && node.consensus().get_quorum_status().is_verified
         && node.replica().leases.is_fresh()

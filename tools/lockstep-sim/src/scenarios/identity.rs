@@ -69,7 +69,7 @@ impl Simulation {
         moved
     }
 
-    fn wait_for_blocker(&mut self, index: usize, expected: &str) {
+    pub(super) fn wait_for_blocker(&mut self, index: usize, expected: &str) {
         self.wait_until(|simulation| {
             let blocker = simulation.get_status(index).membership_blocker;
             blocker.is_some_and(|blocker| blocker.contains(expected))

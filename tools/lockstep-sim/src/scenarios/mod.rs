@@ -31,6 +31,7 @@ mod queue_order;
 mod queue_polls;
 mod queue_refusals;
 mod random_order;
+mod repair;
 mod replica;
 mod shard_decisions;
 mod shard_layout;

@@ -2,7 +2,7 @@
 
 mod models;
 
-use lockstep_sim::{RunSummary, run_seed, run_sharded_seed};
+use lockstep_sim::{RunSummary, run_repair_seed, run_seed, run_sharded_seed};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Vec<RunSummary> {
@@ -52,6 +52,23 @@ fn fixed_seeds_with_shards_pass_and_exercise_decisions() {
         assert!(summaries.iter().any(|it| it.counters.contains_key(counter)), "{counter}");
     }
     assert_eq!(run(0), summaries[0]);
+}
+
+#[test]
+fn fixed_seeds_with_lost_hosts_pass_and_exercise_repairs() {
+    let run = |seed| {
+        run_repair_seed(seed).unwrap_or_else(|error| {
+            panic!(
+                "{error}\nreproduce: cargo run -p lockstep-sim -- --repair --seed {seed} --log info"
+            )
+        })
+    };
+    let summaries: Vec<_> = (0..30).into_par_iter().map(run).collect();
+    for counter in
+        ["fault: lost_host", "shard members removed", "spares assigned", "spares promoted"]
+    {
+        assert!(summaries.iter().any(|it| it.counters.contains_key(counter)), "{counter}");
+    }
 }
 
 #[test]

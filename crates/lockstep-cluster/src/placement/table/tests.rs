@@ -41,7 +41,12 @@ impl Fixture {
         state.set_member_records(BTreeMap::from_iter((0..4).map(|id| {
             (
                 id,
-                MemberRecord { name: id.to_string(), is_voting: id == 0, requested_shard: Some(0) },
+                MemberRecord {
+                    name: id.to_string(),
+                    is_voting: id == 0,
+                    requested_shard: Some(0),
+                    assignment: None,
+                },
             )
         })));
         state.apply(position, Command::RaiseClusterVersion { version: SHARDS_VERSION });
