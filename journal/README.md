@@ -5,7 +5,7 @@ Entries describe the code at their time. [bugs/](bugs) has one entry for each fi
 
 | Topic | Entries |
 | --- | --- |
-| Consensus and membership | [raft-library](raft-library.md), [log-store](log-store.md), [peer-transport](peer-transport.md), [peer-master-key](peer-master-key.md), [failover](failover.md), [degraded-leader](degraded-leader.md), [disk-loss](disk-loss.md), [repair](repair.md), [disk-trust](disk-trust.md), [unverified-quorum-timeout](unverified-quorum-timeout.md), [scale-out](scale-out.md) |
+| Consensus and membership | [raft-library](raft-library.md), [log-store](log-store.md), [peer-transport](peer-transport.md), [peer-master-key](peer-master-key.md), [failover](failover.md), [degraded-leader](degraded-leader.md), [disk-loss](disk-loss.md), [disk-trust](disk-trust.md), [unverified-quorum-timeout](unverified-quorum-timeout.md), [scale-out](scale-out.md), [repair](repair.md) |
 | Writes | [task-state](task-state.md), [task-listings](task-listings.md), [write-order](write-order.md), [leader-time](leader-time.md), [write-overload](write-overload.md), [small-writes](small-writes.md), [payload-store](payload-store.md), [orphan-payloads](orphan-payloads.md), [result-confirmation](result-confirmation.md), [write-throughput](write-throughput.md) |
 | Replicas and backups | [read-leases](read-leases.md), [read-routing](read-routing.md), [slow-replicas](slow-replicas.md), [retention](retention.md), [rejoining](rejoining.md), [mapped-pages](mapped-pages.md), [backup-archive](backup-archive.md), [restore-checks](restore-checks.md) |
 | Shards | [partial-searches](partial-searches.md), [shard-decisions](shard-decisions.md), [shard-facts](shard-facts.md), [shard-layout](shard-layout.md), [shard-reads](shard-reads.md) |
