@@ -50,7 +50,12 @@ impl Log {
         ids.into_iter().for_each(|id| self.set_member(id, format_name(id), Some(shard)));
     }
 
+    /// Like `cluster remove`.
     fn remove_member(&mut self, id: NodeId) {
+        let name = self.members[&id].name.clone();
+        if self.members.values().filter(|member| member.name == name).count() == 1 {
+            self.append(Command::ForbidRejoin { name });
+        }
         self.members.remove(&id);
         self.state.set_member_records(self.members.clone());
     }
