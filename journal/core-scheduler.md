@@ -90,3 +90,10 @@ The executor adds a worker for each search that has run for 2-4 ms, and those sh
 with searches of 5-10 ms on one core, a feed got about 1/9 of it, and merges at nice 10 got 0.2 s in 47. Charging a job its CPU time
 instead of the time that it holds a core would restore the share. That was not built: on an overloaded host it would give a job one of
 two cores for good.
+
+## Merges at normal priority
+
+Merge threads kept their nice value at first. Beside 8 clients whose searches took over 4 ms, each with a spare worker, the
+thread of small merges ran for 0.2 s and waited 47 s in the kernel's run queue. After 40 small feeds on a loaded machine, an
+index had 39-42 segments on 2 cores, and 24 at normal priority. On 1 core it had 40 against 42, because a share
+still counts the time for which a job holds a core, and not its CPU time.

@@ -1,7 +1,8 @@
 //! The thread pools of the engine.
 //!
 //! Work that takes more than a few milliseconds runs as a [`Job`], on the cores that searches leave
-//! (journal/core-scheduler.md). A nice value matters only against other processes and threads.
+//! (journal/core-scheduler.md). Their threads have normal priority: a job is charged for the time
+//! for which it holds a core, and the kernel gives a nice thread little of it beside slow searches.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,12 +45,7 @@ pub(crate) fn create_foreground_pool(
     build_pool(name, thread_count, false, CpuClocks::default())
 }
 
-/// Creates a pool for short jobs, which yield to searches but must never starve.
-pub(crate) fn create_nice_pool(name: &'static str, thread_count: usize) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, true, CpuClocks::default())
-}
-
-/// Like `create_nice_pool`, with the clocks of its threads.
+/// Creates a pool for short preparations, which yield to searches, with the clocks of its threads.
 pub(crate) fn create_observed_nice_pool(
     name: &'static str,
     thread_count: usize,
@@ -64,7 +60,7 @@ pub(crate) fn run_deferrable_job<T: Send>(
     thread_count: usize,
     work: impl FnOnce() -> io::Result<T> + Send,
 ) -> io::Result<T> {
-    create_nice_pool(name, thread_count)?.install(|| Job::new(JobClass::Deferrable).run(work))
+    create_foreground_pool(name, thread_count)?.install(|| Job::new(JobClass::Deferrable).run(work))
 }
 
 /// A job that writes may wait for.
@@ -126,7 +122,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn preparation_runs_at_the_priority_of_its_caller() {
+    fn jobs_run_at_the_priority_of_their_caller() {
         let get_priority = || {
             // SAFETY: the call takes no pointer.
             let policy = unsafe { libc::sched_getscheduler(0) };
@@ -134,5 +130,6 @@ mod tests {
         };
         let priority = AwaitedJob::default().run_on_new_pool("test", 8, get_priority).unwrap();
         assert_eq!(priority, get_priority());
+        assert_eq!(run_deferrable_job("test", 1, || Ok(get_priority())).unwrap(), get_priority());
     }
 }

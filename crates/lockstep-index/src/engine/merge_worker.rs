@@ -11,7 +11,7 @@ use rayon::ThreadPool;
 
 use crate::catch_failures;
 use crate::merge::{MergeJob, MergeScheduler};
-use crate::priority::{AwaitedJob, create_nice_pool, run_deferrable_job};
+use crate::priority::{AwaitedJob, create_foreground_pool, run_deferrable_job};
 use crate::version::PendingMerge;
 
 const MERGE_THREAD_COUNT: usize = 3;
@@ -33,7 +33,7 @@ pub(super) enum MergeClass {
 
 impl MergeClass {
     pub fn create_small() -> io::Result<Self> {
-        create_nice_pool("index-merge", 1).map(Self::Small)
+        create_foreground_pool("index-merge", 1).map(Self::Small)
     }
 }
 
