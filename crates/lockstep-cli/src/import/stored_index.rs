@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
+use lockstep_index::PriceListFormat;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -109,6 +110,9 @@ impl<'a> StoredIndex<'a> {
             }
             result => result?,
         };
+        if settings["priceListFormat"].is_object() {
+            self.primary_key.get_or_insert_with(|| PriceListFormat::DEFAULT_PRIMARY_KEY.into());
+        }
         self.version_attribute = settings["versionAttribute"].as_str().map(Into::into);
         for name in [
             "filterableAttributes",

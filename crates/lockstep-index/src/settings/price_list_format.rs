@@ -27,6 +27,9 @@ impl PriceListFormat {
     pub const MAX_GROUP_ATTRIBUTE_COUNT: usize = 8;
     pub const MAX_DECIMALS: u8 = 9;
 
+    /// A price index infers no key: `documentId` would let one list's rows replace another's.
+    pub const DEFAULT_PRIMARY_KEY: &str = "id";
+
     /// The attribute of a row that names its list. It is filterable in every price index.
     pub(crate) const LIST_ATTRIBUTE: &str = "list";
     pub(crate) const ROW_ATTRIBUTES: [&str; 4] = ["list", "documentId", "price", "factor"];

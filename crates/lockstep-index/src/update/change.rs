@@ -26,7 +26,7 @@ use crate::storage::FileStore;
 use crate::task_error::{SelectionCounts, TaskError};
 use crate::version::Partition;
 use crate::versioning::{RowVersions, TaskVersions};
-use crate::{IndexView, infer_primary_key, requires_distinct_ids};
+use crate::{IndexView, PriceListFormat, infer_primary_key, requires_distinct_ids};
 
 /// Rows whose owner one thread finds at a time.
 const OWNER_CHUNK_LENGTH: usize = 8192;
@@ -265,6 +265,9 @@ pub(super) fn select_primary_key(
         }
         (Some(primary_key), _) | (None, Some(primary_key)) => Ok(Some(primary_key.to_owned())),
         (None, None) if documents.document_count() == 0 => Ok(None),
+        (None, None) if index.settings().price_list_format.is_some() => {
+            Ok(Some(PriceListFormat::DEFAULT_PRIMARY_KEY.to_owned()))
+        }
         (None, None) => {
             infer_primary_key(documents.read_document(0, &mut RecordConverter::default())?)
                 .map(Some)

@@ -26,6 +26,7 @@ mod large_uploads;
 mod limits;
 mod openapi;
 mod price_lists;
+mod price_rows;
 mod reads;
 mod result_cache;
 mod support;

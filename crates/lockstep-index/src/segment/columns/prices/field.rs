@@ -45,6 +45,17 @@ struct StoredPrice {
     is_string: bool,
 }
 
+/// Returns the JSON of the only value that a column would have for `json`. Arrays are flattened.
+fn find_only_value(json: &str) -> Option<&str> {
+    if !json.starts_with('[') {
+        return Some(json);
+    }
+    let get_identity = |json| Number::parse(json).ok_or(json);
+    let mut values = iterate_members(json).map(find_only_value);
+    let first = values.next()??;
+    values.all(|value| value.map(get_identity) == Some(get_identity(first))).then_some(first)
+}
+
 /// The attribute that price lists replace, in one segment.
 pub(crate) struct PricedField<'a> {
     pub(super) segment: &'a SegmentView,
@@ -229,10 +240,7 @@ impl<'a> PricedField<'a> {
         } else {
             let field =
                 iterate_fields(json).find(|field| field.name() == self.prices.get_attribute());
-            let value = field.and_then(|field| match field.value.starts_with('[') {
-                true => iterate_members(field.value).all_equal_value().ok(),
-                false => Some(field.value),
-            });
+            let value = field.and_then(|field| find_only_value(field.value));
             let stored = value.and_then(parse_number).map(Number::from_f64);
             let stored = stored.map(|number| StoredPrice { number, is_string: false });
             self.compute_prices(&[ordinal], &[stored], |_, result| price = result);
