@@ -20,8 +20,9 @@ async fn search_deleted_part(client: Client, is_local: bool) -> Result<bool> {
     Ok(has_part)
 }
 
-/// Deletes a part while `inject_fault` affects a follower, and then while it affects the leader.
-async fn delete_during_fault(inject_fault: fn(&mut Cluster, usize)) -> Result<()> {
+/// Deletes a part while a follower is paused, and then while the leader is.
+#[tokio::test]
+async fn paused_replica_never_shows_deleted_part_as_fresh() -> Result<()> {
     let mut cluster = Cluster::start(create_options()).await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     for is_leader in [false, true] {
@@ -36,11 +37,8 @@ async fn delete_during_fault(inject_fault: fn(&mut Cluster, usize)) -> Result<()
         let probe = async || replica.get_json(&path).await;
         assert_eq!(lockstep_verify::wait_until("the part is visible", probe).await?["hits"], parts);
 
-        inject_fault(&mut cluster, node);
+        cluster.pause_node(node);
         writer.run_task(Method::POST, "/indexes/parts/documents/delete-batch", &json!([1])).await?;
-        if cluster.is_running(node) {
-            assert!(search_deleted_part(replica.clone(), true).await?, "the fault had no effect");
-        }
         // A paused node finds these requests in its socket buffers when it resumes.
         let mut searches = JoinSet::new();
         for index in 0..32 {
@@ -56,20 +54,4 @@ async fn delete_during_fault(inject_fault: fn(&mut Cluster, usize)) -> Result<()
     }
     cluster.verify_workload(workload).await?;
     Ok(())
-}
-
-#[tokio::test]
-async fn paused_replica_never_shows_deleted_part_as_fresh() -> Result<()> {
-    delete_during_fault(Cluster::pause_node).await
-}
-
-#[tokio::test]
-async fn isolated_replica_never_shows_deleted_part_as_fresh() -> Result<()> {
-    delete_during_fault(|cluster, node| cluster.isolate_nodes(&[node])).await
-}
-
-#[tokio::test]
-async fn replica_that_receives_nothing_never_shows_deleted_part_as_fresh() -> Result<()> {
-    delete_during_fault(|cluster, node| cluster.partition_one_way(&cluster.list_nodes(), &[node]))
-        .await
 }

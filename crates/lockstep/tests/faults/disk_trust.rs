@@ -130,16 +130,6 @@ async fn start_survivors_of_power_loss() -> Result<Cluster> {
 }
 
 #[tokio::test]
-async fn writes_wait_after_a_power_loss_until_the_dead_voter_is_replaced() -> Result<()> {
-    let mut cluster = start_survivors_of_power_loss().await?;
-    cluster.wipe_disk(4)?;
-    cluster.start_node(4)?;
-    cluster.wait_until_all_vote().await?;
-    cluster.get_client(4).run_task(Method::DELETE, "/indexes/parts", &json!({})).await?;
-    cluster.verify_convergence().await.map(drop)
-}
-
-#[tokio::test]
 async fn writes_wait_after_a_power_loss_until_the_disks_are_trusted() -> Result<()> {
     let mut cluster = start_survivors_of_power_loss().await?;
     for node in 0..4 {

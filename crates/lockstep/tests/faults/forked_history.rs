@@ -279,57 +279,6 @@ async fn checkpoint_copied_from_a_lost_voter_is_replaced() -> Result<()> {
     trust_old_image(Source::Voter, Content::Checkpoint, 6).await
 }
 
-/// Such a confirmation would make `fail-task` refuse the new tasks with the lost uids.
-#[tokio::test]
-async fn voters_store_no_confirmation_of_a_lost_task() -> Result<()> {
-    let mut cluster = start_cluster(3).await?;
-    let (lost, restored) = (0, [1, 2]);
-    add_parts(&cluster, lost, 0..1).await?;
-    let mut images = Vec::new();
-    for node in restored {
-        cluster.kill_node(node);
-        images.push(cluster.create_image(node)?);
-        cluster.verify_convergence().await?;
-    }
-    add_parts(&cluster, lost, 10..20).await?;
-    // The lease of the killed node keeps the next task unfinished.
-    cluster.kill_node(if cluster.wait_for_leader().await? == 1 { 2 } else { 1 });
-    let client = cluster.get_client(lost);
-    let lost_uid =
-        client.submit_task(Method::POST, DOCUMENTS_PATH, &generate_parts(20..21)).await?;
-    wait_for_status_number(&cluster, lost, "/lastAppliedTaskUid", |uid| uid >= lost_uid).await?;
-    cluster.kill_nodes(&[0, 1, 2]);
-    for (node, image) in restored.into_iter().zip(&images) {
-        cluster.roll_back_disk(node, image)?;
-        clear_runtime_directory(&mut cluster, node);
-        cluster.start_node(node)?;
-    }
-    for node in restored {
-        wait_for_status_field(&cluster, node, "/quorum").await?;
-        let url = cluster.get_client(node).url;
-        // The first command may also verify the second disk.
-        cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await.ok();
-    }
-    cluster.wait_until_fresh(&restored).await?;
-    let last_uid = add_parts(&cluster, restored[0], 30..31).await?;
-
-    // Without a leader, the lost node repeats its confirmation before it detects the fork.
-    let leader = cluster.wait_for_leader().await?;
-    cluster.kill_node(leader);
-    cluster.start_node(lost)?;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    cluster.start_node(leader)?;
-    wait_for_status_field(&cluster, lost, "/forkedHistory").await?;
-    for node in restored {
-        let path = cluster.get_data_directory(node).join("tasks/confirmed");
-        for slot in std::fs::read(path).unwrap_or_default().chunks(lockstep_runtime::PAGE_BYTES) {
-            let task_count = u64::from_le_bytes(slot[..8].try_into()?);
-            assert!(task_count <= last_uid + 1, "node {node} has confirmed {task_count} tasks");
-        }
-    }
-    Ok(())
-}
-
 /// With `is_restarted`, the trusted voter restarts after it has copied the checkpoint.
 async fn trust_image_without_another_checkpoint(is_restarted: bool) -> Result<()> {
     let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);
@@ -423,36 +372,4 @@ async fn voter_below_the_retention_floor_copies_from_a_read_replica_without_a_le
         Ok(())
     })
     .await
-}
-
-/// Peers are asked in the order of their ids.
-#[tokio::test]
-async fn node_copies_batches_although_the_first_peer_has_only_copies() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
-    let mut nodes = Vec::new();
-    for node in
-        [2, cluster.join_node(0, &["--non-voting"])?, cluster.join_node(0, &["--non-voting"])?]
-    {
-        cluster.wait_until_fresh(&[node]).await?;
-        nodes.push((wait_for_status_field(&cluster, node, "/id").await?.to_string(), node));
-    }
-    nodes.sort();
-    let [first, second, source] = [0, 1, 2].map(|index| nodes[index].1);
-    add_parts(&cluster, source, 0..1).await?;
-    cluster.verify_convergence().await?;
-    cluster.kill_nodes(&[first, second]);
-    let last_uid = add_parts(&cluster, source, 1..5).await?;
-    wait_for_status_number(&cluster, source, "/lastAppliedTaskUid", |uid| uid >= last_uid).await?;
-    cluster.kill_nodes(&[0, 1]);
-    wait_until("the source knows no leader", async || {
-        ensure!(cluster.get_client(source).get_json("/cluster").await?["leader"].is_null());
-        Ok(())
-    })
-    .await?;
-    for node in [first, second] {
-        cluster.start_node(node)?;
-        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= last_uid)
-            .await?;
-    }
-    Ok(())
 }

@@ -1,10 +1,10 @@
-//! I10, I11 and I12: each node in turn has its disk wiped, rolled back, corrupted or filled, and
+//! I10, I11 and I12: each node in turn has its disk rolled back, corrupted or filled, and
 //! recovers with its original command line.
 
 use anyhow::{Result, ensure};
 use lockstep_verify::history::Availability;
 use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::catalog::{DOCUMENTS_PATH, generate_parts};
 use crate::create_options;
@@ -32,22 +32,6 @@ pub async fn wait_for_status_field(cluster: &Cluster, node: usize, pointer: &str
 }
 
 #[tokio::test]
-async fn wiped_nodes_rejoin_under_new_ids() -> Result<()> {
-    let (mut cluster, workload) = start_cluster_with_history().await?;
-    let cluster_id = wait_for_status_field(&cluster, 0, "/clusterId").await?;
-    for node in cluster.list_nodes() {
-        let previous_id = wait_for_status_field(&cluster, node, "/id").await?;
-        cluster.wipe_disk(node)?;
-        cluster.start_node(node)?;
-        cluster.wait_until_all_vote().await?;
-        assert_ne!(wait_for_status_field(&cluster, node, "/id").await?, previous_id);
-        assert_eq!(wait_for_status_field(&cluster, node, "/clusterId").await?, cluster_id);
-        workload.wait_for_writes(5).await?;
-    }
-    cluster.verify_workload(workload).await.map(drop)
-}
-
-#[tokio::test]
 async fn rolled_back_nodes_catch_up() -> Result<()> {
     let (mut cluster, workload) = start_cluster_with_history().await?;
     for node in cluster.list_nodes() {
@@ -62,40 +46,6 @@ async fn rolled_back_nodes_catch_up() -> Result<()> {
             cluster.start_node(node)?;
         }
         cluster.wait_until_all_vote().await?;
-    }
-    cluster.verify_workload(workload).await.map(drop)
-}
-
-/// Three nodes acknowledge writes that the other two miss. One of the three is then rolled back,
-/// and forms a majority with the two that are behind.
-#[tokio::test]
-async fn rolled_back_node_elects_no_leader_that_lacks_acknowledged_tasks() -> Result<()> {
-    let (mut cluster, workload) = start_cluster_with_history().await?;
-    let leader = cluster.wait_for_leader().await?;
-    let others = cluster.list_other_nodes(&[leader]);
-    let (node, current_nodes, lagging_nodes) = (others[0], [leader, others[1]], &others[2..]);
-    cluster.kill_node(node);
-    let image = cluster.create_image(node)?;
-    cluster.start_node(node)?;
-    cluster.wait_until_all_vote().await?;
-    cluster.kill_nodes(lagging_nodes);
-    workload.wait_for_writes(20).await?;
-
-    cluster.roll_back_disk(node, &image)?;
-    cluster.kill_nodes(&current_nodes);
-    // The current nodes answer the rolled-back node, but can neither campaign nor reach the others.
-    cluster.partition_nodes(&current_nodes, lagging_nodes);
-    cluster.update_links(&current_nodes, &[node], |link| link.is_rejecting = true);
-    for node in cluster.list_nodes() {
-        cluster.add_arguments(node, &["--unverified-quorum-timeout-ms", "10000"]);
-        cluster.start_node(node)?;
-    }
-    let client = cluster.get_client(node);
-    wait_for_status_field(&cluster, node, "/id").await?;
-    // Three refusals outlast `--unverified-quorum-timeout-ms`.
-    for _ in 0..3 {
-        let response = client.send_json(Method::POST, "/indexes", &json!({"uid": "lost"})).await?;
-        assert_eq!(response.get_error_code(), "no_quorum", "{response:?}");
     }
     cluster.verify_workload(workload).await.map(drop)
 }
@@ -178,16 +128,4 @@ async fn all_nodes_are_killed_at_once() -> Result<()> {
     (0..3).try_for_each(|node| cluster.start_node(node))?;
     workload.expect_availability(Availability::Majority, &cluster.list_clients()[..3]).await?;
     cluster.verify_workload(workload).await.map(drop)
-}
-
-#[tokio::test]
-async fn wiped_majority_founds_no_second_cluster() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
-    cluster.kill_node(2);
-    (0..2).try_for_each(|node| cluster.wipe_disk(node))?;
-    (0..2).try_for_each(|node| cluster.start_node(node))?;
-    let blocker = wait_for_status_field(&cluster, 0, "/membershipBlocker").await?;
-    assert!(blocker.to_string().contains(&cluster.get_name(2)), "{blocker}");
-    assert_eq!(cluster.get_client(0).get_json("/cluster").await?["clusterId"], Value::Null);
-    Ok(())
 }

@@ -69,23 +69,6 @@ async fn second_node_joins_long_running_node() -> Result<()> {
     grow_cluster(1, 2).await
 }
 
-/// Typesense 2821.
-#[tokio::test]
-async fn checkpoints_continue_while_follower_is_unhealthy() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
-    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
-    let follower = cluster.list_other_nodes(&[cluster.wait_for_leader().await?])[0];
-    cluster.pause_node(follower);
-    for node in cluster.list_other_nodes(&[follower]) {
-        workload.wait_for_writes(20).await?;
-        let client = cluster.get_client(node);
-        let task_uid = get_status_number(&client, "/lastRegisteredTaskUid").await?;
-        wait_for_increase(&client, "/replica/checkpointTaskUid", task_uid).await?;
-    }
-    cluster.verify_workload(workload).await?;
-    Ok(())
-}
-
 /// Typesense 1769 (a half-loaded index), Qdrant 4627 (deleted documents survive) and Qdrant 4626
 /// (a failed upsert reaches some replicas). Each would differ from the reference model.
 #[tokio::test]

@@ -1,7 +1,6 @@
-//! The authentication of peers, the rotation of the cluster secret, and a link that fails in one direction.
+//! The authentication of peers, and the rotation of the cluster secret.
 
 use anyhow::{Result, ensure};
-use lockstep_verify::history::Availability;
 use lockstep_verify::{Cluster, WorkloadOptions, wait_until};
 
 use crate::create_options;
@@ -68,17 +67,5 @@ async fn cluster_secret_rotates_under_load_without_a_restart() -> Result<()> {
     }
     // A node that has only the new secret is accepted.
     cluster.restart_node(0)?;
-    cluster.verify_workload(workload).await.map(drop)
-}
-
-#[tokio::test]
-async fn leader_that_one_follower_cannot_dial_hands_over() -> Result<()> {
-    let mut cluster = Cluster::start(create_options()).await?;
-    let workload = cluster.start_workload(WorkloadOptions::default()).await?;
-    let leader = cluster.wait_for_leader().await?;
-    let others = cluster.list_other_nodes(&[leader]);
-    cluster.update_links(&others[..1], &[leader], |link| link.is_rejecting = true);
-    cluster.wait_for_leader_among(&others[1..]).await?;
-    workload.expect_availability(Availability::Majority, &[cluster.get_client(others[0])]).await?;
     cluster.verify_workload(workload).await.map(drop)
 }

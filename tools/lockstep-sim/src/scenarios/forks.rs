@@ -34,6 +34,14 @@ impl Simulation {
         });
     }
 
+    /// Returns the highest task count in the host's file of confirmations, or 0 without that file.
+    fn read_confirmed_count(&self, index: usize) -> u64 {
+        let image = self.hosts[index].disk.lock_image();
+        let files = image.list_files("/data/tasks/confirmed");
+        let slots = files.flat_map(|(_, content)| content.chunks(PAGE_BYTES));
+        slots.map(|slot| u64::from_le_bytes(*slot.first_chunk().unwrap())).max().unwrap_or(0)
+    }
+
     fn request_trust(&mut self, index: usize) -> Result<(), ApiError> {
         self.call_node(index, async |node| node.consensus().trust_disk().await).map(drop)
     }
@@ -54,7 +62,9 @@ fn voters_store_no_confirmation_of_a_lost_task() {
         simulation.stop_hosts(&[if simulation.find_leader() == Some(1) { 2 } else { 1 }]);
         let response = simulation.send_catalog_write(lost, SMALL_BODY_BYTES);
         let lost_uid = simulation.wait_for_uid(&response).unwrap();
-        simulation.wait_for_applied_task(lost, lost_uid);
+        simulation.wait_until(|simulation| simulation.read_confirmed_count(lost) > lost_uid);
+        // The task store is written in the background, and the restarted node needs the batch.
+        simulation.run_for_millis(500);
         assert!(!simulation.is_finished(lost, lost_uid));
         simulation.stop_hosts(&[0, 1, 2]);
         simulation.run_for_millis(50);
@@ -74,15 +84,8 @@ fn voters_store_no_confirmation_of_a_lost_task() {
         simulation.start_hosts(&[leader]);
         simulation.wait_for_fork_report(lost);
         for index in restored {
-            let image = simulation.hosts[index].disk.lock_image();
-            let files = image.list_files("/data/tasks/confirmed");
-            for slot in files.flat_map(|(_, content)| content.chunks(PAGE_BYTES)) {
-                let task_count = u64::from_le_bytes(*slot.first_chunk().unwrap());
-                assert!(
-                    task_count <= last_uid + 1,
-                    "host {index} has confirmed {task_count} tasks"
-                );
-            }
+            let task_count = simulation.read_confirmed_count(index);
+            assert!(task_count <= last_uid + 1, "host {index} has confirmed {task_count} tasks");
         }
     });
 }
