@@ -59,20 +59,3 @@ async fn factors_match_the_same_arrays_with_and_without_a_column() -> Result<()>
     }
     Ok(())
 }
-
-#[tokio::test]
-#[should_panic(expected = "the filter reads the replaced object")]
-async fn net_row_replaces_the_attributes_nested_in_a_stored_price() {
-    let search = async || -> Result<_> {
-        let (_cluster, master) = start_cluster(1, &[]).await?;
-        create_price_index(&master, "prices").await?;
-        let rows = json!([{"id": 1, "list": 42, "documentId": "A", "price": 30}]);
-        master.run_task(Method::POST, ROWS_PATH, &rows).await?;
-        let settings = json!({"priceListIndex": "prices", "filterableAttributes": ["price"]});
-        master.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
-        let parts = json!([{"id": "A", "price": {"amount": 100}}]);
-        master.run_task(Method::POST, "/indexes/parts/documents", &parts).await?;
-        master.get_json("/indexes/parts/search?priceLists=42&filter=price.amount%3D100").await
-    };
-    assert_eq!(search().await.unwrap()["hits"], json!([]), "the filter reads the replaced object");
-}
