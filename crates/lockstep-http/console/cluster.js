@@ -96,7 +96,10 @@ function createMemberTable(cluster) {
   const hasShards = cluster.shards.length > 0;
   const hasZones = cluster.members.some(({ zone }) => zone);
   /** @type {(shard: string, zone: string) => string[]} */
-  const listLocation = (shard, zone) => [...(hasShards ? [shard] : []), ...(hasZones ? [zone] : [])];
+  const listLocation = (shard, zone) => [
+    ...(hasShards ? [shard] : []),
+    ...(hasZones ? [zone] : []),
+  ];
   /** @type {(member: Member) => Content[]} */
   const createRow = (member) => {
     const { name, role, replica } = member;
@@ -118,7 +121,9 @@ function createMemberTable(cluster) {
   };
   const location = listLocation("Shard", "Zone");
   const headings = ["Node", "Role", ...location, "State", ...details, "Safe to stop"];
-  const members = [...cluster.members].sort((left, right) => (left.shard ?? 0) - (right.shard ?? 0));
+  const members = [...cluster.members].sort(
+    (left, right) => (left.shard ?? 0) - (right.shard ?? 0),
+  );
   return createTable(headings, members.map(createRow));
 }
 
