@@ -145,6 +145,25 @@ fn files_stay_exactly_as_long_as_they_are_referenced() {
     assert_eq!(fs::read_dir(engine.directory.path()).unwrap().count(), 0);
 }
 
+/// A spare that returns its position withdraws its state and loads the empty one.
+#[test]
+#[should_panic(expected = "files remain")]
+fn files_that_are_in_use_during_a_withdrawal_are_deleted_after_the_next_load() {
+    let engine = create_loaded_engine();
+    let count_files = || fs::read_dir(engine.directory.path()).unwrap().count();
+    let snapshot = engine.commit_checkpoint();
+    engine.engine.withdraw_state().unwrap();
+    assert_eq!(engine.engine.load_committed_state().unwrap(), None);
+    assert!(count_files() > 0);
+
+    drop(snapshot);
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while count_files() > 0 {
+        assert!(Instant::now() < deadline, "{} files remain", count_files());
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
 #[test]
 fn an_io_error_changes_nothing_and_the_batch_can_be_retried() {
     let engine = TestEngine::new();
