@@ -3,8 +3,8 @@
 The recorder and the checker are Python programs that share no code with the server or with
 `lockstep-verify`. Their author did not write the write path, but did write the index rebuilds.
 
-**The last code checked is a debug build of about f94d57cb.** The commit is inferred from the time of
-the build. No run covers 4d4b7080, which slows a busy index, or a release build after f217bc83.
+**The last code checked is a debug build of 849bcb0f**, in the [second check](#second-check-the-faster-write-path-and-repair).
+The first ended at a debug build of about f94d57cb, a commit that is inferred from the time of the build.
 
 ## Promises and checks
 
@@ -89,3 +89,65 @@ Updates of one id, through all five nodes in turn:
 The mixed workload without faults had no refusal in 7761dc8 or f217bc83. The fix costs 0.1-0.9% of
 the writes in the last row. The likely cause is its wider interval: up to two kernel ticks earlier, and a
 fixed 21 ms long, against an allowance of 22.5 ms. That is not measured on a release build.
+
+## Second check: the faster write path and repair
+
+The same recorder, run by an author of neither change. Each write now also sets a filterable number, and three
+quarters of the reads filter on it, so that a wrong column overlay gives a wrong answer. Killing all nodes now also
+reverts most pages of `payloads.journal` that no fsync has covered. Other files keep the page cache. The doctored
+histories were not all rerun.
+
+| Build | Run | Minutes | Faults or scenarios | Write attempts | Tasks | Answered reads | Broken promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b44545a2 before its last rebase, debug | Five nodes, one upgrade from 7761dc8 | 16 | 107 | 180,078 | 68,242 | 66,664 | None |
+| 838f237c, release | Five nodes, 9 KB payloads | 3 | 18 | 80,011 | 20,426 | 13,241 | None |
+| b44545a2 before its last rebase, debug | Repair, 6 to 10 nodes | 24 | 24 | 57,753 | 34,255 | 93,424 | None |
+| 849bcb0f, debug | Five nodes, one upgrade from 7761dc8 | 10 | 42 | 51,193 | 19,451 | 36,633 | None |
+| 849bcb0f, debug | Repair, 8 or 10 nodes | 9 | 10 | 11,012 | 4,975 | 24,170 | None |
+
+Runs overlapped in time. The largest inversion was 22 ms. Nodes chose a copy over a replay 16 times, mostly under
+`--transfer-overhead-ms 1`. The journal grew to 78 MiB in the second row, where 505 unsynced writes were reverted. It did not
+grow in 849bcb0f. The rates were at most about 100 tasks a second on average, far below the target. `lockstep-verify` was not run.
+
+### Repair
+
+The timeout was 12 s and the index a few megabytes, except for one stop of six minutes under the default.
+
+| Scenario | Result |
+| --- | --- |
+| A voter, the leader, a shard member or a zone is killed, wiped, paused or cut off | Replaced after 16-32 s. Writes survive a further loss, and the spares return their positions |
+| A read replica is lost | Removed, and rejoins with its usual command |
+| A member returns before the timeout, or just after the assignment | No spare is assigned, or the spare becomes idle again |
+| A spare dies while it copies, or all nodes restart | The other spare takes over, or the repair continues |
+| No majority for twice the timeout | Nothing is removed |
+| No spare | The voter or shard member stays, the status says why, and it works again after its start |
+| New names replace all five founders | The third waits for `--join`, as documented. The old five, restarted and cut off together, acknowledge nothing |
+| `cluster remove` after a repair | The node stays out, and says why |
+
+The first run of the founders timed out, because it expected growth to seven voters without `--join`, which
+[the manual refuses](../docs/membership.md#when-growth-is-refused). The repeat adds that flag.
+
+**A released spare often keeps its index files** until its next assignment, and reports 0 bytes. The first guess was a
+cache that holds the last version, but the files survived a restart. The withdrawal skips the files that are in use,
+and the following load of the empty state forbids all deletions. This is open, with a test that is expected to fail.
+
+### Refusals on one starved node
+
+Two feeds with an `Idempotency-Key` reach one paused node 40 ms apart. Of 40 earlier feeds, these got 500 `write_outcome_unknown`:
+
+| Ids | 7761dc8 | a02ab0e5 | 838f237c | b44545a2 |
+| --- | --- | --- | --- | --- |
+| Shared | 0 | 18 | 9 | 17 |
+| Disjoint | 0 | 0 | 0 | 0 |
+
+So the refusal comes with [the order by leader time](leader-time.md), and not with the faster write path: 7761dc8 sorted the two. No
+feed reverted the other, and every retry got 202. Beside four busy loops on one core, each of 7761dc8, a02ab0e5 and b44545a2 refused one of 2,500 to 3,900 writes.
+
+### Timeouts
+
+The load average was 80 to 350. In the runs of the table every write that got no answer within 6 s, and every read that timed out, overlapped a fault or a
+burst, although faults cover most of the time. After some bursts, up to about 1,000 writes were still unanswered after 6-10 s; that was not traced.
+
+With 849bcb0f at a load of 200 to 350, on eight shared cores and a saturated disk, nodes took up to 32 s to recover, and
+one interval of 20 s had 16 acknowledgements. Single batches then took up to 1.8 s. The same kinds of fault, run side by side at a load
+of 140 with the data in memory, took at most 5.0 s in that build and 6.6 s in a release build of a02ab0e5.
