@@ -361,7 +361,7 @@ impl IndexEngine for ModelEngine {
     }
 
     fn has_primary_key(&self, _: &str) -> bool {
-        true
+        self.get_version().is_some()
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {

@@ -19,6 +19,7 @@ mod host_operations;
 mod identity;
 mod index_faults;
 mod latency;
+mod leader_index_faults;
 mod lost_disks;
 mod membership;
 mod new_cluster;
