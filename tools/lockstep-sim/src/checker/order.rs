@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState};
+use lockstep_tasks::{IdempotencyKey, RequestId, Task, TaskState, TaskType};
 
 use super::Checker;
 
@@ -111,8 +111,11 @@ pub(super) fn check_write_order(checker: &mut Checker, state: &TaskState, new_ta
         !writes.has_key(request.write_id) && !is_request_registered(state, *request_id)
     }));
     history.closed.extend(closed.iter().copied());
-    // The leader's own split has no metadata.
-    for write in state.queued_writes().filter(|write| write.custom_metadata.is_some()) {
+    for write in state.queued_writes() {
+        // The leader's own split has no metadata.
+        if write.task_type == TaskType::NetworkTopologyChange && write.custom_metadata.is_none() {
+            continue;
+        }
         let write_id = parse_write_id(write.custom_metadata.as_deref());
         history.listed.entry(write.request_id).or_insert(ListedRequest {
             write_id,

@@ -20,6 +20,8 @@ pub struct StorageHistory {
     floor: Option<AppliedPosition>,
     shard_floors: BTreeMap<ShardId, BatchUid>,
     shard_members: BTreeMap<ShardId, BTreeSet<String>>,
+    /// Whether a member has asked for another shard than the first.
+    has_shard_request: bool,
     /// By file path.
     registrations: BTreeMap<String, Registration>,
     /// The path and the hash of each file or journal record that was deleted while it was not registered.
@@ -88,6 +90,10 @@ pub(super) fn check_durability(checker: &mut Checker, state: &TaskState, hosts: 
     (checker.storage.voter_sets, checker.storage.floor) = (voter_sets, floor);
 
     check_registrations(checker, state, hosts);
+    checker.storage.has_shard_request |=
+        hosts.iter().any(|host| host.config.requested_shard != FIRST_SHARD);
+    let is_requested = checker.storage.has_shard_request || !checker.history.has_automatic_split;
+    assert!(is_requested, "P1: no client and no member has requested the split");
     check_shard_floors(checker, state, hosts);
     check_shard_removals(checker, state, hosts);
     if let Some(floor) = floor

@@ -81,6 +81,10 @@ pub struct TaskHistory {
     stock_digests: Vec<Digest>,
     /// The first split that succeeded.
     pub first_sharded_uid: Option<usize>,
+    /// Whether a split is registered. Until then, no rule for shards excuses anything.
+    pub has_split: bool,
+    /// Whether the leader has registered a split that no client has sent.
+    pub has_automatic_split: bool,
     listings_by_log_index: BTreeMap<u64, Listing>,
 }
 
@@ -120,6 +124,7 @@ impl Checker {
             check_write_order(self, state, &Vec::from_iter(new_tasks.cloned()));
             assert_eq!(self.get_task_count(), task_count, "I2: task uids are not consecutive");
         }
+        assert!(self.history.has_split || !state.is_sharded(), "I2: shards exist without a split");
         for task in &tasks {
             let (uid, expected) = (task.uid, self.history.tasks.get(task.uid as usize));
             let expected = expected.filter(|expected| expected.enqueued_at == task.enqueued_at);
@@ -144,6 +149,7 @@ impl Checker {
     fn record_aborts(&mut self, state: &TaskState, first_uid: usize) {
         for uid in first_uid..self.history.tasks.len() {
             let is_aborted = matches!(state.get_task_decision(uid as u64), Some(Err(_)));
+            assert!(!is_aborted || self.history.has_split, "I4: task {uid} is aborted unsharded");
             let was_aborted =
                 std::mem::replace(&mut self.history.tasks[uid].is_aborted, is_aborted);
             assert!(is_aborted || !was_aborted, "503: aborted task {uid} is pending again");
@@ -192,11 +198,14 @@ impl Checker {
                 assert!(previous_time <= Some(task.enqueued_at), "I2: timestamps decrease");
                 let write = (!is_automatic(task)).then(|| self.writes.record_registration(task));
                 let (body_hash, operation) = write.unwrap_or_default();
+                let is_split = task.task_type == TaskType::NetworkTopologyChange;
+                history.has_split |= is_split;
+                history.has_automatic_split |= is_automatic(task);
                 history.tasks.push(ExpectedTask {
                     enqueued_at: task.enqueued_at,
                     body_hash,
                     operation,
-                    is_split: task.task_type == TaskType::NetworkTopologyChange,
+                    is_split,
                     is_aborted: false,
                     has_error: false,
                     index_uid: task.index_uid.clone(),

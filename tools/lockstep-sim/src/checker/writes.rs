@@ -249,7 +249,7 @@ impl Checker {
             Err(error) if error.code == ErrorCode::WriteOutcomeUnknown => {
                 "writes of unknown outcome"
             }
-            Err(error) if error.code == ErrorCode::ShardUnavailable => {
+            Err(error) if error.code == ErrorCode::ShardUnavailable && self.history.has_split => {
                 write.unrefused_attempt_count -= 1;
                 "writes refused for an unavailable shard"
             }
