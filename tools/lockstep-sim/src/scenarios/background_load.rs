@@ -83,6 +83,8 @@ impl Simulation {
         let (slot, body) =
             (response.clone(), body.map(|body| futures::stream::iter([Ok(body)]).boxed()));
         self.hosts[index].spawn_operation(|node| async move {
+            // Otherwise a repeat by the workload would count as the first arrival.
+            checker.lock().record_arrival(write_id, request.client.request_age);
             let result = node.submit_task(request, body, || None).await;
             drop(slot.set(result.clone().map_err(|error| error.code)));
             checker.lock().record_response(write_id, result);
