@@ -120,6 +120,8 @@ fn assert_burst_costs_only_the_excess(
     });
     let acknowledged_count = acknowledged.count() as u32;
     assert!(acknowledged_count >= 4 * CAPACITY * 8 / 10, "{acknowledged_count} are acknowledged");
+    // More would mean that `store_duration` misses payloads, and that there is no overload.
+    assert!(acknowledged_count <= 4 * CAPACITY * 11 / 10, "{acknowledged_count} exceed CAPACITY");
     for (exchange, latency, error) in &responses {
         assert!(*latency < 2 * SECOND, "{exchange:?}");
         if exchange.sent_at > burst.end + 2 * SECOND {

@@ -1,15 +1,19 @@
 //! No wrong clock and no lost append lets a write pass a conflicting one that it was sent after.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lockstep_cluster::{ClientConnection, TaskRequest};
+use lockstep_cluster::{ClientConnection, ClusterConfig, TaskRequest};
 use lockstep_tasks::{TaskFilter, TaskOperation};
 use lockstep_types::{ErrorCode, IndexOperation};
 
 use super::client_operations::{Response, SMALL_BYTES, create_request};
-use super::{HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
+use super::{
+    HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_configured_cluster,
+    run_scenario,
+};
 use crate::checker::Write;
 use crate::simulation::Simulation;
 use crate::workload::VALID_INDEX;
@@ -117,7 +121,15 @@ fn corrected_clock_of_the_previous_leader_hides_no_later_write() {
 /// Raft rejects appends while no majority has answered for a leader lease, and then accepts more.
 #[test]
 fn no_write_passes_one_whose_append_was_rejected() {
-    run_scenario(|simulation, leader, followers| {
+    // An election would replace the session. The leader does not step down within this timeout.
+    let configure = |config: &mut ClusterConfig| config.raft.election_timeout *= 8;
+    run_configured_cluster(HOST_COUNT, configure, |simulation, leader, followers| {
+        let term = simulation.get_node(leader).consensus().get_view().term;
+        // No follower gets a majority of pre-votes without links to the other followers.
+        let links = followers.iter().flat_map(|follower| list_links(*follower));
+        let follower_links =
+            BTreeSet::from_iter(links.filter(|it| it.0 != leader && it.1 != leader));
+        simulation.router.lock().blocked_links = follower_links.clone();
         // An earlier append is still uncommitted when heartbeats renew the lease.
         for follower in followers {
             *simulation.get_process(*follower).executor.max_job_millis.lock() = 500;
@@ -125,7 +137,7 @@ fn no_write_passes_one_whose_append_was_rejected() {
         let writes = Vec::from_iter((0..60).map(|offset| {
             match offset % 30 {
                 0 => simulation.router.lock().blocked_links.extend(list_links(leader)),
-                10 => simulation.router.lock().blocked_links.clear(),
+                10 => simulation.router.lock().blocked_links = follower_links.clone(),
                 _ => {}
             }
             simulation.run_steps(Duration::from_millis(30), |_| {});
@@ -142,6 +154,7 @@ fn no_write_passes_one_whose_append_was_rejected() {
         let results = writes.iter().map(|(_, write)| simulation.wait_for_uid(write));
         let uids = Vec::from_iter(results.filter(|result| *result != Err(ErrorCode::NoQuorum)));
         assert_eq!(uids, Vec::from_iter((1..=uids.len().max(59) as u64).map(Ok)));
+        assert_eq!(simulation.get_node(leader).consensus().get_view().term, term);
     });
 }
 

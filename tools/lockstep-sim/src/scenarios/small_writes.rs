@@ -66,6 +66,31 @@ fn write_through_a_follower_takes_three_round_trips() {
     });
 }
 
+/// A comparison with the latency at no distance needs no allowance that could hide a round trip.
+#[test]
+fn distance_adds_three_round_trips_to_a_write_through_a_follower() {
+    run_scenario(|simulation, _, followers| {
+        for interval in [150, 20].map(Duration::from_millis) {
+            let mut measure_quantiles = |round_trip: Duration| {
+                let links = (0..HOST_COUNT).flat_map(list_links);
+                let delays = links.map(|link| (link, round_trip / 2)).collect();
+                simulation.router.lock().link_delays = delays;
+                simulation.run_for_millis(1000);
+                let latencies = measure_latencies(simulation, &followers[..3], 60, interval);
+                [latencies[30], latencies[54]]
+            };
+            let local_latencies = measure_quantiles(Duration::ZERO);
+            for round_trip in [30, 80].map(Duration::from_millis) {
+                let latencies = measure_quantiles(round_trip);
+                for (latency, local_latency) in latencies.into_iter().zip(local_latencies) {
+                    let max_latency = local_latency + round_trip * 7 / 2;
+                    assert!(latency <= max_latency, "{latency:?} at {round_trip:?}");
+                }
+            }
+        }
+    });
+}
+
 #[test]
 fn simultaneous_writes_share_the_messages_of_their_payloads_and_log_entries() {
     run_scenario(|simulation, _, followers| {
