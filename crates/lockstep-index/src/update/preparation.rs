@@ -52,10 +52,11 @@ pub(crate) enum Preparation {
     Change(Box<PreparedChange>),
     /// The change fails a check of the whole index, or needs the time of its task.
     Parsed(Arc<DocumentChange>),
-    /// The payload is invalid under this primary key and `versionAttribute`.
+    /// The payload is invalid under this primary key, kind of index and `versionAttribute`.
     InvalidPayload {
         rules: TaskRules,
         primary_key: Option<String>,
+        is_price_index: bool,
         version_attribute: Option<String>,
         error: ApiError,
     },
@@ -80,8 +81,9 @@ impl Preparation {
             Self::Parsed(change) => {
                 change.is_parsed_for(index) && !PreparedChange::is_possible(change, index)
             }
-            Self::InvalidPayload { primary_key, version_attribute, .. } => {
+            Self::InvalidPayload { primary_key, is_price_index, version_attribute, .. } => {
                 primary_key.as_deref() == index.primary_key()
+                    && *is_price_index == index.settings().price_list_format.is_some()
                     && *version_attribute == index.settings().version_attribute
             }
             Self::Settings(prepared) => prepared.is_valid_for(index),
@@ -158,6 +160,7 @@ pub(crate) fn prepare_task(
         Err(error) => Some(Preparation::InvalidPayload {
             rules,
             primary_key: index.metadata.primary_key.clone(),
+            is_price_index: index.settings().price_list_format.is_some(),
             version_attribute: index.settings().version_attribute.clone(),
             error,
         }),
