@@ -70,8 +70,8 @@ requests need which shard. The other four indexes are swapped, deleted, moved an
 | 8c47a947, with the seeds that had failed | 12 | 12,698 | 90,552 | 1, see below | Up to 5.3 s in 24 |
 | 849bcb0f | 7 | 9,717 | 67,905 | 0 | Up to 6.3 s in 12 |
 
-In that one run a node logged an orderly shutdown, which only a signal starts, and the harness had sent none. The sender is
-unknown, and the history was not checked. The seed passed on both later runs. Load caused no violation: each of the five was traced to code.
+In that one run a node logged an orderly shutdown, which only a signal starts, and the harness had sent none. The sender was
+most likely a command that stopped two stale process ids in that same second, and the history was not checked. The seed passed on both later runs. Load caused no violation: each of the five was traced to code.
 
 Each new check has a unit test with a falsified history. One real history of 1,134 writes was also falsified in six ways, and
 each gave exactly one violation: an applied write marked as refused, missing hits, a multi-search with one older result,
