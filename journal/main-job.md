@@ -204,3 +204,70 @@ lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 24000000 --inde
 
 No answer was wrong. The first two runs of 7761dc8 lost CPU time to the host, so the higher median is no gain:
 the undisturbed run equals it. The comparison shows no large loss, and cannot resolve one of 10%.
+
+## After the core scheduler and the engine's changes
+
+7761dc8 and bcf9ce2d ran alternately on an otherwise idle 32-core AMD EPYC, both under the driver of 7761dc8, with the
+command above and `--seed 81310`. Both are plain release builds, without profile-guided optimization, and bcf9ce2d has its
+result cache on. Each kept its data directory. The rates are searches/s per core, and visibility is from the best passing step.
+
+| Three runs | 7761dc8 | bcf9ce2d |
+| --- | --- | --- |
+| At p99 20 ms | 1,745, 1,936, 2,014 | 2,069, 2,785, 1,619 |
+| p99 at that rate, ms | 8.8, 19.3, 10.1 | 10.0, 7.1, 5.7 |
+| Lowest failed rate | 1,910, 2,025, 2,107 | 2,165, 2,917, 1,775 |
+| Searches that failed at that rate | 0, 0, 3,633 | 534, 38,421, 598 |
+| Peak without updates | 3,348, 3,096, 3,077 | 3,310, 3,716, 2,840 |
+| 300 MB visible, s | 7.0, 8.0, 6.6 | 11.7, 9.3, 7.4 |
+| Small tasks visible, p99, s | 1.4, 5.1, 3.3 | 9.2, 7.2, 4.8 |
+| Wrong answers | 0, 0, 0 | 0, 0, 0 |
+| Loading, s | 88.8 | 88.5 |
+| Time that the virtual CPUs waited for the host, s | 0.6, 1.0, 0.4 | 3.3, 0.5, 1.4 |
+
+The heap was not measured, because that driver does not report it.
+
+**No gain is established.** The medians differ by 1.07, as do those of the peaks, but bcf9ce2d has both the best run and the
+worst. Its spread is unexplained: its peak varied by 31% and that of 7761dc8 by 9%. The factor of 1.42 on 12 million documents in
+[core-scheduler.md](core-scheduler.md#the-size-of-the-share) did not recur. **The feed became visible later in each pair**,
+even at a lower search rate in the third, so a share of 1/5 misses its goal of being no later than 7761dc8.
+
+### Why 6% in the engine was 1% through HTTP
+
+Plain release builds of 7761dc8, a02ab0e5 (before the engine's changes) and eeeb1a28 (after them, with the result cache off)
+each served 2 million documents in three indexes on two cores of a busy Xeon. They received the same searches, and no answer was
+wrong. The figure is the server's CPU time for eeeb1a28 over that for 7761dc8. Runs under `perf` are in parentheses.
+
+| Catalog | Alternating, 5,000-6,000 searches/s | All three at once, 1,400-2,000 searches/s each |
+| --- | --- | --- |
+| Just loaded | 0.993, 0.974, 0.985 | 0.975, 1.000, 0.990 (0.918) |
+| After 1,200 update tasks | 1.073, 0.941, 0.949, 0.976, 0.944, 0.995 | 0.970, 0.979, 0.975 (0.960) |
+
+| Profile after the updates, µs for each search | 7761dc8 | a02ab0e5 | eeeb1a28 |
+| --- | --- | --- | --- |
+| Engine: lookups, postings, ranking, rows | 136 | 133 | 130 |
+| Engine: hits | 23 | 28 | 26 |
+| Generic library code, mostly the engine's | 67 | 64 | 56 |
+| HTTP, executor and read routing | 55 | 58 | 58 |
+| Kernel | 39 | 39 | 35 |
+| Allocator and destructors | 38 | 38 | 37 |
+| `memmove`, `memcmp` and `memset` | 14 | 13 | 14 |
+| Total | 370 | 373 | 356 |
+
+This is one profile of each build, grouped by symbol name, and inlining moves time between its rows. It shows no new cost of
+the missing size. The difference has three parts:
+
+- The first three rows did fall by 6%, but they are 61% of a search, which leaves 4%.
+- a02ab0e5 already cost about 1% more than 7761dc8, and the 6% was measured against it.
+- The 1% came from a catalog without updates, and the 6% from a larger one with them. Updates raise the gain from 1-2% to 2.5-4%,
+  presumably because several changes apply to small segments and changed rows.
+
+The three largest remaining costs:
+
+1. **The engine's lookups, postings, ranking and rows, 52% with the generic code.** No function exceeds about 3%. The largest are term
+   expansion (15 µs with its dictionary lookups) and two intersection kernels (12 µs). Updates raised the cost of a whole search by
+   about a fifth, so fewer segments would gain more than any one function.
+2. **The request path and the kernel, 26%.** A search has 0.4 voluntary context switches at high load, and 1.2 at low load.
+3. **Allocation and destructors, 10%.** `mi_wmalloc_small` is the largest single function, at 4%.
+
+`lockstep-bench run` sends the same searches in each invocation. With the result cache on and no updates, the third invocation
+cost 213 µs a search instead of 326-329, so repeated runs need `--result-cache-bytes 0` or updates between them.
