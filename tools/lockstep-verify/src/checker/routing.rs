@@ -1,6 +1,7 @@
 //! A search gets the newest state that its node can reach.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::{Check, Checker};
 use crate::history::{History, Read, Timestamp};
@@ -10,9 +11,9 @@ use crate::model::{Query, get_fixed_shard};
 const DISCOVERY_MICROS: u64 = 1_500_000;
 /// A longer gap between a node's answers may be a pause that outlasts a peer's probe.
 const MAX_ANSWER_GAP_MICROS: u64 = 400_000;
-/// A fresh answer with more staleness has a lease that may expire within the next gap, as it does
-/// during a slow election. A holder uses a lease for 1.8 s.
-const MAX_HOLDER_STALENESS_MS: u64 = 1800 - MAX_ANSWER_GAP_MICROS / 1000;
+/// The staleness of a fresh answer whose lease may expire within the next gap, as it does during a slow
+/// election: 1.4 to 1.8 s, with the margin for clock drift. More staleness shows a backlog instead.
+const EXPIRING_STALENESS_MS: RangeInclusive<u64> = 1540..=1981;
 /// Connections recover within this time after a network fault has ended.
 const RECONNECTION_MICROS: u64 = 5_000_000;
 
@@ -44,7 +45,7 @@ pub(super) fn check_read_routing(checker: &mut Checker) {
     for (read, response) in answers() {
         let exchange = &read.exchange;
         if !response.is_stale
-            && response.staleness_ms <= MAX_HOLDER_STALENESS_MS
+            && !EXPIRING_STALENESS_MS.contains(&response.staleness_ms)
             && let Some(shard) = get_shard(history, read)
             && exchange.received_at - exchange.sent_at <= MAX_ANSWER_GAP_MICROS / 4
         {
