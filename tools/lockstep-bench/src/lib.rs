@@ -5,6 +5,7 @@ pub mod capacity;
 pub mod check;
 pub mod compare;
 pub mod driver;
+pub mod event_log;
 pub mod load;
 pub mod local_cluster;
 pub mod model;

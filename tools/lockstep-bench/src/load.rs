@@ -10,10 +10,18 @@ use crate::opensearch;
 use crate::target::{Engine, Target, send_request};
 use crate::workload::{Catalog, Change, PRICE_INDEX_UID};
 
-const CONCURRENT_TASK_COUNT: usize = 2;
+pub const CONCURRENT_TASK_COUNT: usize = 2;
 const CONCURRENT_HISTORY_TASK_COUNT: usize = 512;
 
 pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
+    load_catalog_concurrently(target, catalog, CONCURRENT_TASK_COUNT).await
+}
+
+pub async fn load_catalog_concurrently(
+    target: &Target,
+    catalog: Catalog,
+    concurrent_task_count: usize,
+) -> Result<()> {
     let start_time = Instant::now();
     let is_opensearch = target.options.engine == Engine::Opensearch;
     let mut updates = Vec::new();
@@ -53,7 +61,7 @@ pub async fn load_catalog(target: &Target, catalog: Catalog) -> Result<()> {
         }
         anyhow::Ok(size_bytes)
     });
-    let sizes: Vec<_> = uploads.buffer_unordered(CONCURRENT_TASK_COUNT).try_collect().await?;
+    let sizes: Vec<_> = uploads.buffer_unordered(concurrent_task_count).try_collect().await?;
     let megabytes = sizes.iter().sum::<usize>() / 1_000_000;
     println!(
         "loaded {} documents ({megabytes} MB) in {:.1} s",

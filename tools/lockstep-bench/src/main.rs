@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use clap::builder::RangedU64ValueParser;
 use lockstep_bench::capacity::{CapacityOptions, measure_capacity};
 use lockstep_bench::compare::{CompareOptions, compare_servers};
 use lockstep_bench::driver::{Driver, DriverOptions};
-use lockstep_bench::load::{fill_task_history, load_catalog, time_bulk_tasks};
+use lockstep_bench::load::{
+    CONCURRENT_TASK_COUNT, fill_task_history, load_catalog, load_catalog_concurrently,
+    time_bulk_tasks,
+};
 use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
 use lockstep_bench::model::Model;
 use lockstep_bench::price_lists::{PriceListOptions, measure_price_lists};
@@ -67,7 +71,13 @@ enum Command {
         settings: bool,
     },
     /// Load the catalog into a running, empty system.
-    Load(RemoteCatalog),
+    Load {
+        #[command(flatten)]
+        remote: RemoteCatalog,
+        /// Tasks of 300 MB that are generated, sent or unfinished at one time.
+        #[arg(long, default_value_t = CONCURRENT_TASK_COUNT, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+        concurrent_tasks: usize,
+    },
     /// Fill a running cluster's task history with small tasks.
     History {
         #[command(flatten)]
@@ -203,9 +213,11 @@ fn main() -> Result<()> {
             Ok(writeln!(std::io::stdout(), "{}", catalog.build_settings())?)
         }
         Command::Generate { catalog, searches, .. } => print_workload(catalog, searches),
-        Command::Load(remote) => {
-            block_on(load_catalog(&Target::new(remote.target), remote.catalog))
-        }
+        Command::Load { remote, concurrent_tasks } => block_on(load_catalog_concurrently(
+            &Target::new(remote.target),
+            remote.catalog,
+            concurrent_tasks,
+        )),
         Command::History { target, tasks } => {
             block_on(fill_task_history(&Target::new(target), tasks))
         }

@@ -1,5 +1,6 @@
 //! The HTTP client of the system under test, with health checks and failover.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,9 +10,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use reqwest::{Body, Method, RequestBuilder, StatusCode};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::check::Answer;
+use crate::event_log::{append_event, convert_to_unix_seconds};
 use crate::opensearch;
 use crate::workload::{Catalog, Change, IdSet, PRICE_INDEX_UID, Request, Update};
 
@@ -45,6 +47,9 @@ pub struct TargetOptions {
     /// node (journal/full-scale.md).
     #[arg(long)]
     pub least_requests: bool,
+    /// Append each task's times of upload, acknowledgement and visibility to this file, as JSON lines.
+    #[arg(long)]
+    pub event_log: Option<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -148,7 +153,7 @@ impl Target {
     }
 
     /// Distributes consecutive numbers over the healthy nodes.
-    fn select_node(&self, number: u64) -> usize {
+    pub fn select_node(&self, number: u64) -> usize {
         let mut healthy_nodes = (0..self.health_levels.len()).filter(|node| self.is_healthy(*node));
         let healthy_count = healthy_nodes.clone().count().max(1);
         healthy_nodes.nth(number as usize % healthy_count).unwrap_or(0)
@@ -276,7 +281,11 @@ impl Target {
             Change::Price => (Method::PUT, "?skipCreation=true"),
             Change::Delete => (Method::POST, "/delete-batch"),
         };
-        let path = format!("/indexes/{index_uid}/documents{suffix}");
+        let mut path = format!("/indexes/{index_uid}/documents{suffix}");
+        if self.options.engine == Engine::Lockstep && update.number > 0 {
+            let separator = if path.contains('?') { '&' } else { '?' };
+            path += &format!("{separator}customMetadata={}", update.format_label());
+        }
         let key =
             format!("{index_uid}-{}-{}", update.number, update.ids.iter().next().unwrap_or(0));
         self.submit_task(update.number, method, &path, &key, bodies[0].clone()).await
@@ -291,12 +300,14 @@ impl Target {
         key: &str,
         body: Bytes,
     ) -> Result<Receipt> {
-        let deadline = Instant::now() + WRITE_TIMEOUT;
+        let (start_time, mut errors) = (Instant::now(), Vec::new());
+        let deadline = start_time + WRITE_TIMEOUT;
         let attempt_timeout = Duration::from_secs(10 + body.len() as u64 / 1_000_000);
         loop {
             let chunk_time = Arc::new(Mutex::new(Instant::now()));
+            let node = self.select_node(number);
             let request = self
-                .build_request(self.select_node(number), method.clone(), path)
+                .build_request(node, method.clone(), path)
                 .header("idempotency-key", key)
                 .header("content-length", body.len())
                 .timeout(attempt_timeout)
@@ -305,7 +316,16 @@ impl Target {
                 Ok(summary) => {
                     let task_uid =
                         summary["taskUid"].as_u64().context("the response has no taskUid")?;
-                    return Ok(Receipt { task_uid, upload_end_time: *chunk_time.lock() });
+                    let upload_end_time = *chunk_time.lock();
+                    append_event(self.options.event_log.as_deref(), || {
+                        json!({
+                            "task": task_uid, "bytes": body.len(), "node": node, "errors": errors,
+                            "sent": convert_to_unix_seconds(start_time),
+                            "uploaded": convert_to_unix_seconds(upload_end_time),
+                            "acknowledged": convert_to_unix_seconds(Instant::now()),
+                        })
+                    })?;
+                    return Ok(Receipt { task_uid, upload_end_time });
                 }
                 Err(error) => {
                     let is_permanent =
@@ -315,6 +335,7 @@ impl Target {
                     if is_permanent || Instant::now() > deadline {
                         return Err(error.context(format!("{method} {path} failed")));
                     }
+                    errors.push(format!("{error:#}"));
                 }
             }
             number += 1;
@@ -341,11 +362,13 @@ impl Target {
                     while self.is_healthy(node) && send_request(build_probe()).await.is_err() {
                         tokio::time::sleep(Duration::from_millis(10)).await;
                     }
+                    self.is_healthy(node).then(|| convert_to_unix_seconds(Instant::now()))
                 });
-                tokio::time::timeout(WRITE_TIMEOUT, futures::future::join_all(waits))
+                let times = tokio::time::timeout(WRITE_TIMEOUT, futures::future::join_all(waits))
                     .await
                     .with_context(|| format!("task {task_uid} did not become visible"))?;
-                Ok(())
+                let build_event = || json!({"task": task_uid, "visible": times});
+                append_event(self.options.event_log.as_deref(), build_event)
             }
         }
     }

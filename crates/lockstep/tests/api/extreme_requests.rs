@@ -33,6 +33,7 @@ async fn extreme_requests_end_no_node_and_change_no_ordinary_answer() -> Result<
         driver_count: 1,
         driver_index: 0,
         model_file: None,
+        reader: None,
     };
     let driver = Driver::new(target, catalog, driver_options).await?;
     let options = StressOptions { rate: 20, seconds: 20, max_upload_bytes: 500_000 };

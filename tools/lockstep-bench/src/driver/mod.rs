@@ -1,6 +1,7 @@
 //! The open-loop driver. Requests are sent on a Poisson schedule whether or not earlier ones have
 //! been answered, and latency runs from the scheduled time.
 
+mod reader;
 mod searches;
 mod updates;
 
@@ -46,6 +47,10 @@ pub struct DriverOptions {
     /// Keeps the acknowledged updates, so that a later run can check the same cluster.
     #[arg(long)]
     pub model_file: Option<PathBuf>,
+    /// Send only searches, at the whole rate, and read the updates of the one driver without this flag
+    /// from the task list. Give each reader another number, and the same --bulk-megabytes.
+    #[arg(long, conflicts_with_all = ["driver_count", "model_file", "price_list_count"])]
+    pub reader: Option<std::num::NonZeroUsize>,
 }
 
 struct OwnedIndex {
@@ -70,6 +75,8 @@ pub struct Driver {
     last_update_number: AtomicU64,
     /// The newest acknowledged small task; 0 before the first.
     recent_task_uid: AtomicU64,
+    /// A reader's position in the task list.
+    next_unread_task_uid: AtomicU64,
     /// Of all searches since the first call of `copy_search_latencies`.
     search_latencies: OnceLock<Mutex<Latencies>>,
 }
@@ -160,7 +167,7 @@ impl Driver {
             0 => Vec::new(),
             list_count => create_shop_tokens(&target, list_count).await?,
         };
-        Ok(Arc::new(Self {
+        let driver = Arc::new(Self {
             has_price_lists: (!shop_tokens.is_empty()).into(),
             shop_tokens,
             tenant_tokens,
@@ -172,8 +179,13 @@ impl Driver {
             indexes,
             last_update_number,
             recent_task_uid: 0.into(),
+            next_unread_task_uid: 0.into(),
             search_latencies: OnceLock::new(),
-        }))
+        });
+        if driver.options.reader.is_some() {
+            reader::follow_tasks(&driver, Instant::now()).await?;
+        }
+        Ok(driver)
     }
 
     /// Returns the latencies of the searches since the first call, also during a run.
@@ -223,8 +235,10 @@ impl Driver {
         duration: Duration,
         is_warmup: bool,
     ) -> Result<Report> {
+        let reader = self.options.reader;
+        let sends_updates = !is_warmup && reader.is_none();
         let first_bulk =
-            if is_warmup { None } else { updates::encode_first_bulk_update(self).await? };
+            if sends_updates { updates::encode_first_bulk_update(self).await? } else { None };
         let report = Report {
             start_unix_seconds: std::time::UNIX_EPOCH.elapsed()?.as_secs(),
             ..Report::default()
@@ -233,7 +247,7 @@ impl Driver {
             driver: self.clone(),
             key: Random::from_key(&[
                 self.catalog.seed,
-                self.options.driver_index as u64,
+                reader.map_or(self.options.driver_index, usize::from) as u64,
                 self.allocate_update_number(),
             ])
             .next_u64(),
@@ -263,9 +277,16 @@ impl Driver {
                 })
             })
             .collect();
-        let update_result =
-            if is_warmup { Ok(()) } else { updates::send_updates(&run, first_bulk.as_ref()).await };
+        let update_result = match reader {
+            Some(_) => reader::follow_tasks(self, run.start + duration).await,
+            None if sends_updates => updates::send_updates(&run, first_bulk.as_ref()).await,
+            None => Ok(()),
+        };
         let thread_results = futures::future::try_join_all(threads).await?;
+        if reader.is_some() {
+            // The last answers may show tasks that were registered after the run's end.
+            reader::follow_tasks(self, Instant::now()).await?;
+        }
         monitor.abort();
         let model = self.model.read();
         if let Some(path) = &self.options.model_file {

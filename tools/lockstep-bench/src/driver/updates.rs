@@ -22,11 +22,25 @@ const CONTRACT_PERCENT: u64 = 25;
 /// An update and its request bodies.
 pub(super) type EncodedUpdate = (Update, Vec<Bytes>);
 
-/// Bulk tasks go to the largest index, and alternate between documents and a price list.
-fn generate_bulk_update(driver: &Driver, bulk_index: usize) -> Update {
-    let change = [Change::Write, Change::Price][bulk_index % 2];
+/// Bulk tasks alternate between documents and a price list.
+pub(super) const BULK_CHANGES: [Change; 2] = [Change::Write, Change::Price];
+
+/// Bulk tasks go to the largest index.
+pub(super) fn generate_bulk_update(driver: &Driver, number: u64, change: Change) -> Update {
     let size_bytes = driver.options.bulk_megabytes * 1_000_000;
-    driver.catalog.generate_bulk_update(0, driver.allocate_update_number(), change, size_bytes)
+    driver.catalog.generate_bulk_update(0, number, change, size_bytes)
+}
+
+/// Generates a small or medium task.
+pub(super) fn generate_stream_update(driver: &Driver, number: u64) -> Update {
+    let random = &mut Random::from_key(&[number]);
+    let index = driver.sample_index(random).index;
+    if index == 0 && driver.catalog.price_list_count > 0 && random.sample_percent(CONTRACT_PERCENT)
+    {
+        driver.catalog.generate_contract_update(number)
+    } else {
+        driver.catalog.generate_update(index, number)
+    }
 }
 
 /// Returns `None` if `driver` sends no bulk tasks. It is called before a short run begins, whose
@@ -36,7 +50,7 @@ pub(super) async fn encode_first_bulk_update(driver: &Driver) -> Result<Option<E
     if driver.options.bulk_megabytes == 0 || driver.options.driver_index != 0 {
         return Ok(None);
     }
-    let update = generate_bulk_update(driver, 0);
+    let update = generate_bulk_update(driver, driver.allocate_update_number(), BULK_CHANGES[0]);
     let bodies = driver.target.encode_update(driver.catalog, &update).await?;
     Ok(Some((update, bodies)))
 }
@@ -66,19 +80,11 @@ pub(super) async fn send_updates(run: &Arc<Run>, first_bulk: Option<&EncodedUpda
             Some((update, bodies)) if is_bulk && bulk_count == 0 => {
                 (update.clone(), Some(bodies.clone()))
             }
-            _ if is_bulk => (generate_bulk_update(driver, bulk_count), None),
-            _ => {
-                let number = driver.allocate_update_number();
-                let random = &mut Random::from_key(&[number]);
-                let index = driver.sample_index(random).index;
-                match index == 0
-                    && driver.catalog.price_list_count > 0
-                    && random.sample_percent(CONTRACT_PERCENT)
-                {
-                    true => (driver.catalog.generate_contract_update(number), None),
-                    false => (driver.catalog.generate_update(index, number), None),
-                }
+            _ if is_bulk => {
+                let change = BULK_CHANGES[bulk_count % BULK_CHANGES.len()];
+                (generate_bulk_update(driver, driver.allocate_update_number(), change), None)
             }
+            _ => (generate_stream_update(driver, driver.allocate_update_number()), None),
         };
         bulk_count += usize::from(is_bulk);
         tasks.spawn(execute_update(run.clone(), update, bodies, scheduled_time));

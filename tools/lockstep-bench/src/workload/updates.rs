@@ -63,6 +63,13 @@ pub struct Update {
     pub price_list: Option<u64>,
 }
 
+impl Update {
+    /// Returns the task's `customMetadata`, from which a reader generates the update again.
+    pub fn format_label(&self) -> String {
+        format!("{}-{}-{:?}", self.number, self.size, self.change)
+    }
+}
+
 impl Catalog {
     /// Generates a task of a few kilobytes (97%) or of 0.1 to 5 MB (3%).
     pub fn generate_update(&self, index: u64, number: u64) -> Update {
