@@ -4,4 +4,106 @@
 
 Five replicas on separate hosts run the main job. In each phase, how far is the time from the hardware's limit, do the hosts
 compute, send, use the disk or wait, and what fails first when the load rises? One machine cannot answer that: it has neither the
-cores for five 8-core nodes nor a network.
+cores for five 8-core nodes nor a network. [shards-on-hosts.md](shards-on-hosts.md) has the same table for shards.
+
+## Method
+
+`tools/lockstep-bench/phases/sample.py` runs on every host. Four times a second it records the CPU states, the CPU time of the
+node's threads by name, network and disk counters, and the node's metrics. `--event-log` records each task's times at the client,
+and `report.py` joins the two.
+
+```sh
+sample.py --pid-file node.pid --url http://127.0.0.1:7700 --interface eth0 --disk vda > n1.samples &    # on each host
+catalog="--documents 24000000 --indexes 40 --seed 61803 --profile part-numbers --urls URL,URL,URL,URL,URL"
+lockstep-bench load $catalog --event-log load.events
+lockstep-bench run $catalog --seconds 180 --rate 20 --bulk-interval 60 --model-file model.json --event-log bulk.events &
+lockstep-bench run $catalog --seconds 180 --rate 4000 --least-requests --reader 1    # 2 and 3 on other hosts
+report.py --nodes n?.samples --phases load.events bulk.events
+```
+
+**The size is 24 million documents on each replica, not 60**, because a host has 24 GB of free disk. The hosts are AMD EPYC virtual
+machines with 8 cores and 32 GiB. Their traffic passes through a tunnel that uses their cores. Measured before the run: a round trip
+of 1.5-1.9 ms, 222-326 MB/s on one TCP stream and 347-445 on eight, 278-370 MB/s of disk writes, and 0.3 ms for a synced write.
+
+Two of the five were **slow hosts**: other virtual machines took 29-57% of one's CPU time (steal), and 5-57% of the other's. They
+were kept, since a real cluster has such hosts, and some rows were repeated with those two nodes stopped.
+
+## Five replicas, f1e084fe
+
+A plain release build. All phases but the load ran beside 12,000 searches/s and 400 tasks a minute. No answer was wrong. Of five
+hosts, 90% means the last. Shares are percentages of all CPU time up to then: the node's process (computing), the tunnel and kernel
+threads (sending), I/O wait (disk), steal, and idle (waiting). Times of the 300 MB task run from its first byte, in two tasks.
+
+| Phase | Limit, and how it is counted | Half | 90% and last | Computing, sending, disk, steal, waiting | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load of 12 GB | 94 s: 750 core-seconds on 8 cores. The link needs 54 s, and the 32 GB written 87-115 s | 163 s | 194 s | 57, 7, 1, 9, 26 | The next payload: preparation runs for at most 69% of the time | A slow host missed preparations, redid them while applying, fell behind and copied two snapshots |
+| 300 MB: uploaded | 1.4 s: one TCP stream | 1.8; 3.5 s | | In the next row | | The second went to the slow host |
+| Stored | 1.4 s: relayed while it arrives | **8.7; 9.7 s** | 10.5; 9.7 s | 22, 8, 0, 24, 45 | **The relay**: every replica received 25-38 MB/s | The slow host relayed all bytes to the next, and set the rate of all |
+| Prepared | 2.2 s: 14 core-seconds on the 6.5 cores that searches leave, while it arrives | 13.7; 13.2 s | 16.0; 14.2 s | 50, 4, 0, 18, 28 | It begins after the last byte. Finished hosts wait for the others | A slow host |
+| Applied | 10 ms later: two round trips | 14.0; 14.5 s | 16.5; 14.5 s | 32, 8, 0, 19, 41 | A quarter of the majority's time more, for the minority | The same |
+| Merged | 8 s later: 2.7 GB written. Its 20 core-seconds need 3 s | 29; 28 s | 42; 37 s | 28, 6, 0, 19, 46 | Its own two threads, which use 1.6 cores | A slow host |
+| The same without the slow hosts: stored; prepared; applied; merged | 1.4; 2.2; 2.2; 10 s | 2.3; 5.8; 6.1; 17 s | 2.8; 5.8; 6.3; 19 s | Until stored 35, 14, 1, 8, 42; then 75, 8, 0, 4, 12 | Preparation waits for the last byte | Steal of 11% |
+| Leader killed: slowest write | The election timeout | 0.29; 0.28 s | | Idle | The timeout | |
+| Empty node is fresh, 11.8 GB | 32-42 s: its disk | 63 s | | 11, 12, 1, 25, 50 | Three sources, at 201 MB/s together | |
+
+| Single requests | Limit | p50 | p99 | Where the time goes |
+| --- | --- | --- | --- | --- |
+| Search, at generators with under 13% steal | 3 ms: a round trip, 0.3 ms of CPU and the driver's timer | 3.8-4.4 ms | 25-30 ms | Hosts: 14, 7, 0, 19, 59. A search takes 350 µs of CPU, 225 of it in the engine, so the tail is steal |
+| The same without the slow hosts | | 3.4-4.4 ms | 8-15 ms | Generators with more steal saw 24-76 ms from the same nodes |
+| Small task acknowledged | 6 ms: three round trips and three syncs | 15 ms | 105 ms | Waiting for messages. Without the slow hosts, 14 and 36 ms |
+| Visible on half; on all | 8 ms | 22; 48 ms | 109; 263 ms | The slowest host was last in 379 of 399 tasks. Without the two, 21 and 45 ms on all |
+| The same with a bulk task each minute | | 27; 52 ms | **9.0; 9.1 s** | Tasks that share an id with the bulk task wait for it |
+
+A price list of 203 MB (4.8 million rows) costs 12-16 core-seconds to prepare, like 300 MB of documents, and 12-20 to merge. The heap
+peaked at 2.9 GB.
+
+### Raising the load
+
+Steps of 18 s with the small tasks, from six generators. The ranges cover the generators.
+
+| Searches/s | p50, ms | p99, ms | Failed | The healthy hosts: computing, sending, waiting |
+| --- | --- | --- | --- | --- |
+| 24,000 | 4-8 | 27-46 | 0 | 31, 11, 49 |
+| 40,000 | 4-22 | 27-144 | 0 | 39, 13, 45 |
+| 56,000 | 5-152 | 84-1,073 | 24 | 55, 12, 30 |
+| 72,000 | 6-132 | 108-803 | 0 | 63, 13, 23 |
+| 96,000 | 26-1,147 | 369 or failed | 11% | 74, 14, 6 |
+
+**Generators with 50% steal fail first, and then the nodes' CPU**, at 80,000 searches/s. A healthy host then answers 20,300 a second
+at 280 µs each, and refuses the excess at `--max-waiting-searches`.
+
+Steps of 12 s of the update mix without searches and bulk tasks. Its 3% of tasks of 0.1-5 MB are most of its bytes.
+
+| Tasks/s | Acknowledged, p50; p99 | Visible on all, p99 | What failed |
+| --- | --- | --- | --- |
+| 100 | 12; 100 ms | 0.75 s | Nothing. The slow hosts were still merging after a restart |
+| 300 | 15; 163 ms | 1.1 s | The slowest host lost its lease. Six writes were refused for their order, with 500 `write_outcome_unknown` |
+| 800 | 0.3; 17 s | 17 s | About 390 a second were registered, and 94,000 attempts got 429. Both slow hosts fell behind |
+
+At 800 the healthy hosts computed for 62% of the time. Merges were the largest named part, at 1.7-2.0 cores and 240 MB/s of writes.
+
+## One node with 60 million documents, f1e084fe
+
+One 8-core node on an idle 32-core AMD EPYC without AVX-512, under `main-job --documents 60000000 --indexes 40 --profile part-numbers --seed 40317
+--steps 3`. Thread times are from `/proc`, as above. Six runs used one binary and one data directory. No answer was wrong.
+
+| Phase | Limit | Time | Shares |
+| --- | --- | --- | --- |
+| Load of 29.8 GB | 189 s: 1,511 core-seconds on 8 cores | 214 s | 88% computing: preparation 1,062 core-seconds, merges 213, apply 80. 74 GB written, with 10 s of I/O wait |
+| A passing step of 20 s | 2,244-2,597 searches/s per core, the peak without updates | 1,676-1,935 per core, at a p50 of 2.3-3.2 ms and a p99 of 7-17 | Of 160 core-seconds, searches 119-133 (384-467 µs each), preparation 12-14, idle 7-25. No I/O wait or major fault |
+| 300 MB visible in that step | 8 s at its share of 1.6 cores; 1.8 s on all | 9.4-11.3 s | Upload 1.4-2.0 s, then preparation |
+| Small task visible | | p50 10-13 ms, p99 4.1-5.9 s | Waiting for the 300 MB task |
+
+The CPU fails first: failing steps are 98-99% busy, and 9-20% past the passing rate 1.4-12% of the searches fail. Odd and even runs of
+the same binary differ by 14%, so three pairs do not resolve 15%. At this size the profile is not flat: decoding and intersecting
+posting lists take about 25%, and gathering and filtering rows 9%.
+
+## What follows
+
+| Finding | Kind | Change that it calls for |
+| --- | --- | --- |
+| One slow replica makes a payload four times as late on the majority | Coordination | Keep slow members out of the relay's interior |
+| Transfer and preparation run one after the other | Coordination | Prepare while the payload arrives |
+| Preparation is 70% of a load's CPU time, and a 300 MB task writes 3 GB | Computing | Less work for each document, and smaller merges |
+| Searches saturate the CPU, and four fifths of it is the engine | Computing | Less work for each search |
+| A rejoin is within twice its limit | | None |

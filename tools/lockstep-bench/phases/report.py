@@ -135,6 +135,7 @@ def print_bulk_task(task, hosts):
         f"\ntask {task['task']}, {task['bytes'] / 1e6:.0f} MB to node {task['node']}: uploaded "
         f"{task['uploaded'] - start:.2f} s, acknowledged {acknowledged - start:.2f} s {task['errors']}"
     )
+    hosts = [host for host in hosts if host.get_samples(start, start)[0].get("has_read_lease")]
     stages = collections.defaultdict(dict)
     for host in hosts:
         applied = host.find_applied_time(task["task"], start)

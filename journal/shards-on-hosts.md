@@ -1,0 +1,7 @@
+# One index of 200 million documents
+
+## Question
+
+Do 8 partitions of 3 members load 200 million documents faster than one node would, and answer 12,000 searches/s at a p99 of 30 ms
+beside the update stream, through the loss of a host and of a zone? One machine holds neither the 300 GB of replicas nor the
+tail of a fan-out between hosts.
