@@ -2,7 +2,8 @@
 
 use std::mem::MaybeUninit;
 
-use crate::kernels;
+#[cfg(target_arch = "x86_64")]
+use crate::instruction_set::InstructionSet::{Avx2, Avx512Vbmi};
 
 /// Empty words are skipped this many at a time.
 const CHUNK_WORDS: usize = 64;
@@ -26,7 +27,7 @@ pub fn set_bits(words: &mut [u64], first_ordinal: u32, ordinals: &[u32]) {
 /// digits, the bit of `survivors` is cleared.
 pub fn count_clear_bits(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
+    if Avx2.is_available() {
         // SAFETY: the processor has the feature that the function enables.
         return unsafe { count_with_avx2(words, digits, survivors) };
     }
@@ -54,9 +55,12 @@ fn count_portably(words: &mut [u64], digits: &mut [u64], survivors: &mut [u64]) 
 /// of bits that remain set.
 pub fn intersect_bitsets(words: &mut [u64], survivors: &mut [u64]) -> u64 {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512vpopcntdq") {
+    if Avx512Vbmi.is_available() {
         // SAFETY: the processor has the feature that the function enables.
         return unsafe { intersect_with_avx512(words, survivors) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { intersect_with_avx2(words, survivors) };
     }
     intersect_portably(words, survivors)
 }
@@ -64,6 +68,12 @@ pub fn intersect_bitsets(words: &mut [u64], survivors: &mut [u64]) -> u64 {
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512vpopcntdq")]
 fn intersect_with_avx512(words: &mut [u64], survivors: &mut [u64]) -> u64 {
+    intersect_portably(words, survivors)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,popcnt")]
+fn intersect_with_avx2(words: &mut [u64], survivors: &mut [u64]) -> u64 {
     intersect_portably(words, survivors)
 }
 
@@ -85,9 +95,12 @@ pub fn append_set_bits(
     output: &mut Vec<u32>,
 ) {
     #[cfg(target_arch = "x86_64")]
-    if kernels::avx512::is_available() {
+    if Avx512Vbmi.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { append_with_avx512(words, first_ordinal, max_length, output) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { append_with_avx2(words, first_ordinal, max_length, output) };
     }
     append_with(words, first_ordinal, max_length, output, expand_word);
 }
@@ -96,7 +109,7 @@ pub fn append_set_bits(
 #[target_feature(enable = "avx512vbmi2,popcnt")]
 fn append_with_avx512(words: &[u64], first_ordinal: u32, max_length: usize, output: &mut Vec<u32>) {
     use std::arch::x86_64::*;
-    let indexes = kernels::avx512::load_byte_indexes();
+    let indexes = crate::kernels::avx512::load_byte_indexes();
     append_with(words, first_ordinal, max_length, output, |word, base, values| {
         if word.count_ones() > 16 {
             return expand_word(word, base, values);
@@ -105,6 +118,33 @@ fn append_with_avx512(words: &[u64], first_ordinal: u32, max_length: usize, outp
         let ordinals = _mm512_add_epi32(_mm512_cvtepu8_epi32(bits), _mm512_set1_epi32(base as i32));
         // SAFETY: `values` has more than 64 bytes, and the store needs no alignment.
         unsafe { _mm512_storeu_si512(values.as_mut_ptr().cast(), ordinals) };
+    });
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+fn append_with_avx2(words: &[u64], first_ordinal: u32, max_length: usize, output: &mut Vec<u32>) {
+    use std::arch::x86_64::*;
+
+    use crate::avx2_lanes::{expand_bits, splat};
+    /// A word with more set bits is expanded one byte at a time.
+    const MAX_SPARSE_BIT_COUNT: usize = 6;
+    append_with(words, first_ordinal, max_length, output, |mut word, base, values| {
+        if word.count_ones() as usize <= MAX_SPARSE_BIT_COUNT {
+            for value in &mut values[..MAX_SPARSE_BIT_COUNT] {
+                value.write(base + word.trailing_zeros());
+                word &= word.wrapping_sub(1);
+            }
+            return;
+        }
+        let mut bases = splat(base);
+        for shift in (0..8).map(|index| index * 8) {
+            let start = (word & ((1 << shift) - 1)).count_ones() as usize;
+            let ordinals = _mm256_add_epi32(expand_bits((word >> shift) as u8), bases);
+            // SAFETY: `start` is at most 56, and the store needs no alignment.
+            unsafe { _mm256_storeu_si256(values.as_mut_ptr().add(start).cast(), ordinals) };
+            bases = _mm256_add_epi32(bases, splat(8));
+        }
     });
 }
 
@@ -178,6 +218,10 @@ mod tests {
 
     #[test]
     fn operations_equal_their_definitions() {
+        crate::instruction_set::test_each_instruction_set(check_operations);
+    }
+
+    fn check_operations() {
         let random = &mut StdRng::seed_from_u64(1);
         for _ in 0..300 {
             let word_count = random.random_range(0..200);

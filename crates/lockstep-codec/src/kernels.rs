@@ -1,15 +1,21 @@
-//! The inner loops that decode posting lists, with BMI2 and AVX-512 versions that are selected at
+//! The inner loops that decode posting lists, with BMI2, AVX2 and AVX-512 versions that are selected at
 //! run time.
 
 use std::mem::MaybeUninit;
 
 use crate::encoding::read_u64;
+#[cfg(target_arch = "x86_64")]
+use crate::instruction_set::InstructionSet::{Avx2, Avx512Vbmi};
 
 /// The kernels may read this many bytes from the last element of an array on.
 pub const PADDING_BYTES: usize = 64;
 
 /// An 8-byte read at any bit offset holds at least this many bits.
 pub const WINDOW_BITS: u32 = 56;
+
+/// An element of this width lies within four bytes, at any bit offset.
+#[cfg(target_arch = "x86_64")]
+const MAX_VECTOR_BIT_COUNT: u8 = 25;
 
 /// This many decoded values fit in the level 1 cache.
 pub const CHUNK_LENGTH: u32 = 2048;
@@ -35,9 +41,12 @@ pub fn drop_set_bits(word: u64, count: u32) -> u64 {
 /// clear bits before it.
 pub fn append_unary(bytes: &[u8], bit: usize, base: u32, count: usize, output: &mut Vec<u32>) {
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if Avx512Vbmi.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::append_unary(bytes, bit, base, count, output) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { avx2::append_unary(bytes, bit, base, count, output) };
     }
     append_unary_with(bytes, bit, base, count, output, expand_word);
 }
@@ -80,13 +89,17 @@ fn append_unary_with(
 /// array at offset `bit`.
 pub fn shift_in_bits(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
     #[cfg(target_arch = "x86_64")]
-    if bit_count <= avx512::MAX_BIT_COUNT && avx512::is_available() {
+    if bit_count <= MAX_VECTOR_BIT_COUNT && Avx512Vbmi.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::shift_in_bits(bytes, bit, bit_count, base, values) };
+    } else if bit_count <= MAX_VECTOR_BIT_COUNT && Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { avx2::shift_in_bits(bytes, bit, bit_count, base, values) };
     }
     shift_in_bits_portably(bytes, bit, bit_count, base, values);
 }
 
+#[inline(always)]
 fn shift_in_bits_portably(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
     for (index, value) in values.iter_mut().enumerate() {
         let element = read_bits(bytes, bit + index * usize::from(bit_count), bit_count);
@@ -96,13 +109,6 @@ fn shift_in_bits_portably(bytes: &[u8], bit: usize, bit_count: u8, base: u32, va
 
 #[cfg(target_arch = "x86_64")]
 pub mod bmi2 {
-    #[inline]
-    pub fn is_available() -> bool {
-        is_x86_feature_detected!("bmi1")
-            && is_x86_feature_detected!("bmi2")
-            && is_x86_feature_detected!("popcnt")
-    }
-
     /// # Safety
     ///
     /// The processor must have BMI2.
@@ -114,11 +120,74 @@ pub mod bmi2 {
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) mod avx512 {
+mod avx2 {
     use std::arch::x86_64::*;
 
-    /// An element at any bit offset lies within four bytes.
-    pub const MAX_BIT_COUNT: u8 = 25;
+    use bytemuck::cast;
+
+    use super::WINDOW_BITS;
+    use crate::avx2_lanes::{LANE_COUNT, expand_bits, get_lane_indexes, splat};
+
+    /// For each byte. Loading one into all lanes is cheaper than moving it there from a register.
+    static CLEAR_BIT_COUNTS: [u32; 256] = {
+        let (mut counts, mut byte) = ([0; 256], 0);
+        while byte < counts.len() {
+            counts[byte] = (byte as u8).count_zeros();
+            byte += 1;
+        }
+        counts
+    };
+
+    #[target_feature(enable = "avx2,bmi2,popcnt")]
+    pub fn append_unary(bytes: &[u8], bit: usize, base: u32, count: usize, output: &mut Vec<u32>) {
+        super::append_unary_with(bytes, bit, base, count, output, |word, base, values| {
+            let mut bases = _mm256_sub_epi32(splat(base), get_lane_indexes());
+            for shift in (0..WINDOW_BITS / 8).map(|index| index * 8) {
+                let (byte, start) =
+                    ((word >> shift) as u8, (word & ((1 << shift) - 1)).count_ones());
+                let sums = _mm256_add_epi32(expand_bits(byte), bases);
+                // SAFETY: `start` is at most 48, and the store needs no alignment.
+                unsafe {
+                    _mm256_storeu_si256(values.as_mut_ptr().add(start as usize).cast(), sums)
+                };
+                bases = _mm256_add_epi32(bases, splat(CLEAR_BIT_COUNTS[usize::from(byte)]));
+            }
+        });
+    }
+
+    #[target_feature(enable = "avx2,bmi2")]
+    pub fn shift_in_bits(bytes: &[u8], bit: usize, bit_count: u8, base: u32, values: &mut [u32]) {
+        // Eight elements fill whole bytes, so every chunk has the same bit offsets. A shuffle stays within
+        // its half of the vector, so the upper half is loaded from the first byte of its elements.
+        let (width, chunk_bytes) = (splat(bit_count.into()), usize::from(bit_count));
+        let upper_start = (bit % 8 + 4 * chunk_bytes) / 8;
+        let first_bits = [bit % 8, (bit + 4 * chunk_bytes) % 8].map(|first| [first as u32; 4]);
+        let lanes = _mm256_and_si256(get_lane_indexes(), splat(3));
+        let offsets = _mm256_add_epi32(_mm256_mullo_epi32(lanes, width), cast(first_bits));
+        let first_bytes = _mm256_mullo_epi32(_mm256_srli_epi32::<3>(offsets), splat(0x0101_0101));
+        let byte_indexes = _mm256_add_epi32(first_bytes, splat(0x0302_0100));
+        let (shifts, mask) = (_mm256_and_si256(offsets, splat(7)), splat((1 << bit_count) - 1));
+        let (chunks, rest) = values.as_chunks_mut::<LANE_COUNT>();
+        let packed = &bytes[bit / 8..][..chunks.len() * chunk_bytes + upper_start + 16];
+        for (index, chunk) in chunks.iter_mut().enumerate() {
+            // SAFETY: `packed` has the 16 bytes of both halves of each chunk. They need no alignment.
+            let halves = unsafe {
+                let lower = packed.as_ptr().add(index * chunk_bytes);
+                _mm256_loadu2_m128i(lower.add(upper_start).cast(), lower.cast())
+            };
+            let words = _mm256_shuffle_epi8(halves, byte_indexes);
+            let elements = _mm256_and_si256(_mm256_srlv_epi32(words, shifts), mask);
+            let shifted = _mm256_sllv_epi32(cast(*chunk), width);
+            *chunk = cast(_mm256_add_epi32(_mm256_add_epi32(elements, splat(base)), shifted));
+        }
+        let rest_bit = bit + chunks.len() * chunk_bytes * 8;
+        super::shift_in_bits_portably(bytes, rest_bit, bit_count, base, rest);
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx512 {
+    use std::arch::x86_64::*;
 
     const BYTE_INDEXES: [u8; 64] = {
         let (mut indexes, mut index) = ([0; 64], 0);
@@ -128,13 +197,6 @@ pub(crate) mod avx512 {
         }
         indexes
     };
-
-    #[inline]
-    pub fn is_available() -> bool {
-        is_x86_feature_detected!("avx512vbmi")
-            && is_x86_feature_detected!("avx512vbmi2")
-            && is_x86_feature_detected!("popcnt")
-    }
 
     #[inline]
     #[target_feature(enable = "avx512f")]
@@ -205,6 +267,10 @@ mod tests {
 
     #[test]
     fn selected_kernels_equal_the_portable_ones() {
+        crate::instruction_set::test_each_instruction_set(check_kernels);
+    }
+
+    fn check_kernels() {
         let mut bytes = [0; 1024];
         StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
         for (bit_count, bit) in itertools::iproduct!(0..=31, 0..17) {

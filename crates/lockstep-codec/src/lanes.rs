@@ -5,11 +5,6 @@ use std::arch::x86_64::*;
 pub const LANE_COUNT: usize = 16;
 
 #[inline]
-pub fn is_available() -> bool {
-    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
-}
-
-#[inline]
 #[target_feature(enable = "avx512f")]
 pub fn splat(value: u32) -> __m512i {
     _mm512_set1_epi32(value as i32)
@@ -34,6 +29,13 @@ pub fn load_lanes(values: &[u32], start: usize, padding: u32) -> __m512i {
     unsafe {
         _mm512_mask_loadu_epi32(splat(padding), mask_lanes(values.len(), start), pointer.cast())
     }
+}
+
+/// The 16 values from `start` on, with `u32::MAX` beyond the end.
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn load_padded(values: &[u32], start: usize) -> __m512i {
+    load_lanes(values, start, u32::MAX)
 }
 
 /// Writes the lanes `mask` of `vector` to `values` from `start` on, as far as they are in bounds.

@@ -4,8 +4,12 @@
 //! a wrong value or a panic, and never undefined behavior. Each vector kernel is selected at run
 //! time and has a portable version, which the tests compare it with.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2_lanes;
 pub mod bitsets;
 pub mod encoding;
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+mod instruction_set;
 pub mod kernels;
 #[cfg(target_arch = "x86_64")]
 mod lanes;

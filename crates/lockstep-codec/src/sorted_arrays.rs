@@ -1,6 +1,10 @@
 //! Operations on sorted arrays of ordinals, with vector versions that are selected at run time.
 //! No array contains `u32::MAX`, which pads partial vectors.
 
+#[cfg(target_arch = "x86_64")]
+use crate::instruction_set::InstructionSet::{Avx2, Avx512};
+use crate::sorting::get_padded;
+
 /// A binary search costs about as much as merging this many values.
 const SEARCH_COST: usize = 48;
 
@@ -23,52 +27,48 @@ pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u3
         return;
     }
     #[cfg(target_arch = "x86_64")]
-    if crate::lanes::is_available() {
+    if Avx512.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { avx512::mark_members(values, members, marks, mark) };
-    } else if is_x86_feature_detected!("avx2") {
+    } else if Avx2.is_available() {
         // SAFETY: as above.
         return unsafe { mark_with_avx2(values, members, marks, mark) };
     }
     mark_portably(values, members, marks, mark);
 }
 
-/// Each step is a binary search for 8 values among 8 members, in registers.
+/// Each step is a binary search for 8 values among 16 members, in registers.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
 fn mark_with_avx2(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
     use std::arch::x86_64::*;
-    // SAFETY: both types consist of eight 32-bit integers.
-    let load = |chunk: &[u32; 8]| unsafe { std::mem::transmute::<[u32; 8], __m256i>(*chunk) };
+
+    use crate::avx2_lanes::{load_padded, splat, store_marks};
     let (mut value_start, mut member_start) = (0, 0);
-    while let (Some(value_chunk), Some(member_chunk), Some(mark_chunk)) = (
-        values[value_start..].first_chunk(),
-        members[member_start..].first_chunk(),
-        marks[value_start..].first_chunk_mut(),
-    ) {
-        let (searched, pivots) = (load(value_chunk), load(member_chunk));
-        let mut indexes = _mm256_setzero_si256();
-        for step in [4, 2, 1] {
-            let step = _mm256_set1_epi32(step);
-            let pivots = _mm256_permutevar8x32_epi32(pivots, _mm256_or_si256(indexes, step));
+    while value_start < values.len() && member_start < members.len() {
+        let searched = load_padded(values, value_start);
+        let (low, high) =
+            (load_padded(members, member_start), load_padded(members, member_start + 8));
+        // The search finds the last even member up to each value, which or whose successor may equal it.
+        // The shuffles interleave the halves, so bits 0, 2 and 1 of an index have ascending weights.
+        let (low, high) = (_mm256_castsi256_ps(low), _mm256_castsi256_ps(high));
+        let even = _mm256_castps_si256(_mm256_shuffle_ps::<0b10_00_10_00>(low, high));
+        let odd = _mm256_castps_si256(_mm256_shuffle_ps::<0b11_01_11_01>(low, high));
+        let mut indexes = splat(0);
+        for step in [splat(2), splat(4), splat(1)] {
+            let pivots = _mm256_permutevar8x32_epi32(even, _mm256_or_si256(indexes, step));
             let is_after = _mm256_cmpeq_epi32(_mm256_min_epu32(pivots, searched), pivots);
             indexes = _mm256_or_si256(indexes, _mm256_and_si256(is_after, step));
         }
-        let is_found = _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(pivots, indexes), searched);
-        let updated =
-            _mm256_blendv_epi8(load(mark_chunk), _mm256_set1_epi32(mark as i32), is_found);
-        // SAFETY: as above.
-        *mark_chunk = unsafe { std::mem::transmute::<__m256i, [u32; 8]>(updated) };
-        let is_done = value_chunk[7] <= member_chunk[7];
+        let is_found = _mm256_or_si256(
+            _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(even, indexes), searched),
+            _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(odd, indexes), searched),
+        );
+        store_marks(marks, value_start, is_found, mark);
+        let is_done = get_padded(values, value_start + 7) <= get_padded(members, member_start + 15);
         value_start += usize::from(is_done) * 8;
-        member_start += usize::from(!is_done) * 8;
+        member_start += usize::from(!is_done) * 16;
     }
-    mark_portably(
-        &values[value_start..],
-        &members[member_start..],
-        &mut marks[value_start..],
-        mark,
-    );
 }
 
 fn mark_portably(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
@@ -111,17 +111,14 @@ pub fn merge_sorted(mut long: &[u32], short: &[u32], output: &mut Vec<u32>) {
         return output.extend_from_slice(long);
     }
     #[cfg(target_arch = "x86_64")]
-    if crate::lanes::is_available() {
+    if Avx512.is_available() {
         // SAFETY: the processor has the features that the function enables.
-        return unsafe { avx512::merge_sorted(long, short, output) };
+        return unsafe { crate::sorting::avx512::merge_sorted(long, short, output) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { crate::sorting::avx2::merge_sorted(long, short, output) };
     }
     merge_portably(long, short, output);
-}
-
-/// The element at `index`, or the padding beyond the end.
-#[inline(always)]
-fn get_padded(values: &[u32], index: usize) -> u32 {
-    values.get(index).copied().unwrap_or(u32::MAX)
 }
 
 fn merge_portably(left: &[u32], right: &[u32], output: &mut Vec<u32>) {
@@ -138,15 +135,7 @@ mod avx512 {
     use std::arch::x86_64::*;
 
     use super::get_padded;
-    use crate::lanes::{load_lanes, splat, store_marks};
-    use crate::sorting::avx512::sort_bitonic;
-
-    /// The 16 values from `start` on, with `u32::MAX` beyond the end.
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    fn load_padded(values: &[u32], start: usize) -> __m512i {
-        load_lanes(values, start, u32::MAX)
-    }
+    use crate::lanes::{load_padded, splat, store_marks};
 
     /// Each step is a binary search for 16 values among 32 members, in registers.
     #[target_feature(enable = "avx512f")]
@@ -172,28 +161,6 @@ mod avx512 {
             member_start += usize::from(!is_done) * 32;
         }
     }
-
-    /// Each step merges the next 16 values of one array with the 16 largest so far.
-    #[target_feature(enable = "avx512f")]
-    pub fn merge_sorted(left: &[u32], right: &[u32], output: &mut Vec<u32>) {
-        let (start, length) = (output.len(), left.len() + right.len());
-        output.resize(start + length.next_multiple_of(16), 0);
-        let mut largest = sort_bitonic(load_padded(left, 0), true);
-        let (mut left_start, mut right_start) = (16, 0);
-        for chunk in output[start..].as_chunks_mut::<16>().0 {
-            let is_left = get_padded(left, left_start) < get_padded(right, right_start);
-            let (values, index) =
-                std::hint::select_unpredictable(is_left, (left, left_start), (right, right_start));
-            left_start += usize::from(is_left) * 16;
-            right_start += usize::from(!is_left) * 16;
-            let next = load_padded(values, index);
-            let smallest = sort_bitonic(_mm512_min_epu32(next, largest), false);
-            largest = sort_bitonic(_mm512_max_epu32(next, largest), true);
-            // SAFETY: `chunk` has 64 bytes, and the store needs no alignment.
-            unsafe { _mm512_storeu_si512(chunk.as_mut_ptr().cast(), smallest) };
-        }
-        output.truncate(start + length);
-    }
 }
 
 #[cfg(test)]
@@ -203,38 +170,28 @@ mod tests {
 
     use super::*;
 
-    type Marker = fn(&[u32], &[u32], &mut [u32], u32);
-
     #[test]
     fn operations_equal_their_definitions() {
+        crate::instruction_set::test_each_instruction_set(check_operations);
+    }
+
+    fn check_operations() {
         let random = &mut StdRng::seed_from_u64(1);
-        let mut markers: Vec<Marker> = vec![mark_members, mark_portably];
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the processor has the feature that the function enables.
-            markers.push(|values, members, marks, mark| unsafe {
-                mark_with_avx2(values, members, marks, mark)
-            });
-        }
         for _ in 0..3000 {
             let bound = 1 << random.random_range(1..12);
             let [values, members] = [(); 2].map(|()| {
                 let length = random.random_range(0..500) >> random.random_range(0..8);
                 (0..length).map(|_| random.random_range(0..bound)).sorted().collect_vec()
             });
-            for mark_with in &markers {
-                let mut marks = vec![3; values.len()];
-                mark_with(&values, &members, &mut marks, 7);
-                for (value, element) in values.iter().zip(marks) {
-                    assert_eq!(element, if members.contains(value) { 7 } else { 3 });
-                }
+            let mut marks = vec![3; values.len()];
+            mark_members(&values, &members, &mut marks, 7);
+            for (value, element) in values.iter().zip(marks) {
+                assert_eq!(element, if members.contains(value) { 7 } else { 3 });
             }
 
-            for merge in [merge_sorted, merge_portably] {
-                let mut merged = Vec::new();
-                merge(&values, &members, &mut merged);
-                assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
-            }
+            let mut merged = Vec::new();
+            merge_sorted(&values, &members, &mut merged);
+            assert_eq!(merged, values.iter().chain(&members).copied().sorted().collect_vec());
         }
     }
 }

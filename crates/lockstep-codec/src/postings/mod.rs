@@ -286,7 +286,7 @@ impl<'a> PostingList<'a> {
         if self.entry_count < vector_probe::MAX_ENTRY_COUNT
             && !self.should_decode(ordinals, VECTOR_PROBE_COST)
             && self.estimate_entries(ordinals) < length as u64 * MAX_ENTRIES_PER_VECTOR_PROBE
-            && vector_probe::is_available()
+            && crate::instruction_set::InstructionSet::Avx512Vbmi.is_available()
         {
             let list = self.open_elias_fano();
             let chunks = ordinals.chunks(vector_probe::CHUNK_LENGTH);

@@ -40,7 +40,7 @@ impl EliasFano<'_> {
     #[inline]
     pub fn probe_ordinals(&self, ordinals: &[u32], visit: impl FnMut(usize, u32, u32)) {
         #[cfg(target_arch = "x86_64")]
-        if kernels::bmi2::is_available() {
+        if crate::instruction_set::InstructionSet::Avx2.is_available() {
             // SAFETY: the processor has the features that the function enables.
             return unsafe { self.probe_with_bmi2(ordinals, visit) };
         }

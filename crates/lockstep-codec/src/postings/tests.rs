@@ -24,6 +24,10 @@ fn generate_ordinals(random: &mut StdRng, count: usize, max_gap: u32) -> Vec<u32
 
 #[test]
 fn every_access_method_equals_a_search_in_the_entries() {
+    crate::instruction_set::test_each_instruction_set(check_access_methods);
+}
+
+fn check_access_methods() {
     let random = &mut StdRng::seed_from_u64(1);
     let mut writer = PostingsWriter::default();
     for case in 0..400 {

@@ -33,12 +33,6 @@ const NIBBLE_POSITIONS: [u8; 64] = {
     positions
 };
 
-pub(super) fn is_available() -> bool {
-    crate::kernels::avx512::is_available()
-        && is_x86_feature_detected!("avx512vpopcntdq")
-        && is_x86_feature_detected!("avx512cd")
-}
-
 /// For each lane, the bits of `bytes` from offset `bits` on: the first 32, and if `IS_WIDE` at least
 /// 24 more. Otherwise only the first 25 are valid. The offsets should ascend.
 #[inline]

@@ -1,11 +1,14 @@
 //! Kernels over columns of small codes. A *mask* has one word for each chunk of 64 rows.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+
 use std::ops::RangeInclusive;
 
 use bytemuck::Pod;
 
 #[cfg(target_arch = "x86_64")]
-use crate::kernels::avx512;
+use crate::instruction_set::InstructionSet::{Avx2, Avx512Vbmi};
 
 /// Codes are sorted instead of tallied if there are this many possible ones for each row.
 const CODES_PER_SORTED_ROW: usize = 16;
@@ -56,9 +59,12 @@ pub fn extract_codes<T: Code>(
     output: &mut Vec<[T; 64]>,
 ) -> (u16, u16) {
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if Avx512Vbmi.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { x86::extract_with_avx512(rows, field, output) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { avx2::extract_codes(rows, field, output) };
     }
     extract_portably(rows, field, output)
 }
@@ -85,9 +91,12 @@ fn extract_portably<T: Code>(
 /// Keeps in `mask` the rows whose code lies in one of `ranges`.
 pub fn retain_ranges<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut [u64]) {
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if Avx512Vbmi.is_available() {
         // SAFETY: the processor has the features that the function enables.
         return unsafe { x86::retain_with_avx512(chunks, ranges, mask) };
+    } else if Avx2.is_available() {
+        // SAFETY: as above.
+        return unsafe { avx2::retain_ranges(chunks, ranges, mask) };
     }
     retain_portably(chunks, ranges, mask);
 }
@@ -111,7 +120,7 @@ fn retain_portably<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut
 /// The number of set bits.
 pub fn count_set_bits(mask: &[u64]) -> usize {
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() {
+    if Avx2.is_available() {
         // SAFETY: the processor has the feature that the function enables.
         return unsafe { x86::count_with_popcnt(mask) };
     }
@@ -134,10 +143,14 @@ pub fn append_selected<T: Pod>(values: &[T], mask: &[u64], output: &mut Vec<T>) 
     #[allow(unused_mut, reason = "only x86-64 has a vector kernel")]
     let mut word_count = 0;
     #[cfg(target_arch = "x86_64")]
-    if avx512::is_available() && count_set_bits(mask) * 8 > mask.len() * size_of::<T>() {
+    if Avx512Vbmi.is_available() && count_set_bits(mask) * 8 > mask.len() * size_of::<T>() {
         word_count = mask.len().min(values.len() / 64);
         // SAFETY: the processor has the features that the function enables.
         unsafe { x86::append_with_avx512(values.as_chunks().0, &mask[..word_count], output) };
+    } else if Avx2.is_available() && count_set_bits(mask) > mask.len() * size_of::<T>().max(2) {
+        word_count = mask.len().min(values.len() / 64);
+        // SAFETY: as above.
+        unsafe { avx2::append_selected(values.as_chunks().0, &mask[..word_count], output) };
     }
     visit_set_bits(&mask[word_count..], |index| output.push(values[word_count * 64 + index]));
 }
@@ -167,13 +180,22 @@ pub fn count_codes<T: Code>(
     let mut counters = vec![[0_u32; 2]; code_count];
     for (chunks, mask) in chunks.chunks(TALLY_BLOCK_LENGTH).zip(mask.chunks(TALLY_BLOCK_LENGTH)) {
         #[cfg(target_arch = "x86_64")]
-        if avx512::is_available()
+        if Avx512Vbmi.is_available()
             && size_of::<T>() == 1
             && code_count * mask.len() < count_set_bits(mask)
         {
             let chunks = bytemuck::cast_slice(chunks);
             // SAFETY: the processor has the features that the function enables.
             unsafe { x86::count_by_comparison(chunks, mask, first, &mut counters) };
+            continue;
+        } else if Avx2.is_available()
+            && size_of::<T>() == 1
+            && code_count * mask.len() * 2 < count_set_bits(mask)
+        {
+            // SAFETY: as above.
+            unsafe {
+                avx2::count_by_comparison(bytemuck::cast_slice(chunks), mask, first, &mut counters)
+            };
             continue;
         }
         selected.clear();
@@ -195,17 +217,23 @@ pub fn count_codes<T: Code>(
     output.truncate(length);
 }
 
+/// Callers read several columns in blocks. The hardware's prefetcher does not follow that, so a pass
+/// loads the codes 4 KiB after `chunk`.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn prefetch_chunk<T: Code>(chunk: &[T; 64]) {
+    let bytes: &[u8] = bytemuck::cast_slice(chunk);
+    (0..size_of::<T>())
+        .for_each(|line| crate::encoding::prefetch_to_level_2(bytes, 4096 + 64 * line));
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
     use bytemuck::{Pod, cast, cast_slice, pod_read_unaligned};
 
-    use super::{Code, CodeRange};
-
-    /// Callers read several columns in blocks. The hardware's prefetcher does not follow that, so a
-    /// pass loads the codes this many bytes ahead.
-    const PREFETCH_DISTANCE: usize = 4096;
+    use super::{Code, CodeRange, prefetch_chunk};
 
     #[target_feature(enable = "avx512vbmi2")]
     pub fn extract_with_avx512<T: Code>(
@@ -225,10 +253,7 @@ mod x86 {
     pub fn retain_with_avx512<T: Code>(chunks: &[[T; 64]], ranges: &[CodeRange], mask: &mut [u64]) {
         for (chunk, word) in chunks.iter().zip(mask) {
             let bytes: &[u8] = cast_slice(chunk);
-            for line in 0..size_of::<T>() {
-                let address = bytes.as_ptr().wrapping_add(PREFETCH_DISTANCE + 64 * line);
-                _mm_prefetch::<_MM_HINT_T1>(address.cast());
-            }
+            prefetch_chunk(chunk);
             let load_half = |half: usize| match size_of::<T>() {
                 1 => _mm512_cvtepu8_epi16(pod_read_unaligned(&bytes[32 * half..][..32])),
                 _ => pod_read_unaligned(&bytes[64 * half..][..64]),
@@ -328,12 +353,18 @@ mod tests {
 
     #[test]
     fn kernels_equal_their_definitions() {
+        crate::instruction_set::test_each_instruction_set(check_code_widths);
+    }
+
+    fn check_code_widths() {
         let random = &mut StdRng::seed_from_u64(1);
         for (length, shift) in [(0, 0), (1, 3), (64, 49), (200, 0), (9097, 49)] {
             let rows = Vec::from_iter((0..length).map(|_| random.random::<u64>()));
             check_kernels::<u8>(&rows, (shift, 1), 1..2);
             check_kernels::<u8>(&rows, (shift, 4), 3..14);
             check_kernels::<u8>(&rows, (shift, 8), 9..250);
+            check_kernels::<u8>(&rows, (shift, 8), 100..400);
+            check_kernels::<u8>(&rows, (shift, 8), 259..300);
             check_kernels::<u16>(&rows, (shift, 10), 700..704);
             check_kernels::<u16>(&rows, (shift, 15), 100..30_000);
         }
