@@ -5,6 +5,7 @@
 
 mod admission;
 mod auth;
+mod changes;
 mod client_socket;
 mod compression;
 pub mod config;
@@ -86,6 +87,7 @@ impl Api {
             cluster_runtime,
         });
         dispatch::register_forwarded_read_handler(&api);
+        changes::register_change_service(&api);
         read::register_sampler(&api);
         Ok(api)
     }

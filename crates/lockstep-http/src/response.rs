@@ -104,6 +104,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         ErrorCode::ApiKeyAlreadyExists | ErrorCode::IndexAlreadyExists => {
             (StatusCode::CONFLICT, INVALID_REQUEST)
         }
+        ErrorCode::ChangesNotRetained => (StatusCode::GONE, INVALID_REQUEST),
         ErrorCode::PayloadTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, INVALID_REQUEST),
         ErrorCode::InvalidContentType
         | ErrorCode::MissingContentType

@@ -6,6 +6,7 @@
 
 pub mod analysis;
 mod cache;
+mod changes;
 mod checkpoint;
 mod detached_filter;
 mod engine;
@@ -30,6 +31,9 @@ mod version;
 mod versioning;
 
 pub use cache::{get_cache_generation, set_cache_budget};
+pub use changes::{
+    BatchMark, Change, ChangeKind, ChangeLog, ChangeLogStats, ChangePage, ChangePosition,
+};
 pub use document::*;
 pub use engine::{Engine, EngineOptions};
 pub use local_shards::LocalShards;

@@ -3,7 +3,7 @@
 mod sharding;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lockstep_types::{
@@ -16,6 +16,7 @@ pub(crate) use self::sharding::{GlobalFacts, Partition, ShardState, combine_dige
 pub use self::table::IndexTable;
 pub(crate) use self::table::hash_metadata;
 use crate::analysis::{SynonymMap, Tokenizer};
+use crate::changes::{ChangeLog, ChangedIds};
 use crate::migration::TaskRules;
 use crate::schema::Schema;
 use crate::segment::{FloorTable, GroupId, IndexDictionary, SegmentBuilder, hash_document_id};
@@ -30,6 +31,7 @@ pub struct Version {
     /// `None` before the first batch.
     pub position: Option<AppliedPosition>,
     pub indexes: IndexTable,
+    pub changes: ChangeLog,
     /// `None` in an unsharded cluster.
     pub(crate) shards: Option<Arc<ShardState>>,
     /// That of the last batch, or of the one being applied.
@@ -49,6 +51,11 @@ impl Version {
     /// The shard whose documents this version has, or `None` in an unsharded cluster.
     pub fn get_shard(&self) -> Option<ShardId> {
         self.shards.as_ref().map(|shards| shards.shard)
+    }
+
+    /// Lists all shards of a sharded cluster.
+    pub fn list_shards(&self) -> BTreeSet<ShardId> {
+        self.list_shard_digests().into_keys().collect()
     }
 
     /// The digest of each shard. That of this one is computed from its indexes.
@@ -166,6 +173,8 @@ pub struct IndexView {
     /// The folds that were planned while a full merge of their group was pending. Each runs on the
     /// output of that merge, as it does on a replica that had finished it.
     pub(crate) queued_folds: BTreeMap<GroupId, Arc<PendingMerge>>,
+    /// The ids that the current task has changed, until the change log takes them.
+    pub(crate) changed_ids: Option<Box<ChangedIds>>,
 }
 
 impl IndexView {
@@ -190,6 +199,7 @@ impl IndexView {
             dictionary: IndexDictionary::default(),
             pending_merges: BTreeMap::new(),
             queued_folds: BTreeMap::new(),
+            changed_ids: None,
         }
     }
 

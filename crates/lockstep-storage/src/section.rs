@@ -47,6 +47,13 @@ impl Section {
         })
     }
 
+    /// Like [`Self::from_heap`], and reserves the disk space of the section's first pack.
+    pub fn from_reserved_heap(store: &FileStore, bytes: Vec<u8>) -> Arc<Self> {
+        let section = Self::from_heap(bytes);
+        *section.reservation.lock() = Some(store.reserve_space(section.bytes.len() as u64));
+        section
+    }
+
     /// Returns `None` if the range exceeds the file.
     pub fn from_location(location: SectionLocation) -> Option<Arc<Self>> {
         let (bytes, mapped_file) =
@@ -139,9 +146,7 @@ impl<'a> SectionWriter<'a> {
 
     pub fn finish(self) -> io::Result<Arc<Section>> {
         let Some(file) = self.file else {
-            let section = Section::from_heap(self.heap_bytes);
-            *section.reservation.lock() = Some(self.store.reserve_space(self.length as u64));
-            return Ok(section);
+            return Ok(Section::from_reserved_heap(self.store, self.heap_bytes));
         };
         let location = SectionLocation { file: file.finish()?, range: 0..self.length };
         Ok(Section::from_location(location).expect("the section is the whole file"))

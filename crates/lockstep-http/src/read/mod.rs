@@ -14,7 +14,7 @@ pub(crate) use local::is_result_of_version;
 pub(crate) use lockstep_cluster::read::build_unavailable_error;
 use lockstep_cluster::read::{ForwardTerms, ReadMode};
 use lockstep_cluster::scrub::SampledVersion;
-pub(crate) use options::MIN_TASK_PARAMETERS;
+pub(crate) use options::{MIN_TASK_PARAMETERS, parse_read_mode};
 use tokio::time::Instant;
 
 use crate::Api;

@@ -31,7 +31,7 @@ fn list_values<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<I
 }
 
 /// A load balancer adds `fresh` to whatever the client has sent, and the stricter value wins.
-pub(super) fn parse_read_mode(headers: &HeaderMap) -> ApiResult<ReadMode> {
+pub(crate) fn parse_read_mode(headers: &HeaderMap) -> ApiResult<ReadMode> {
     list_values(headers, &READ_HEADER).try_fold(ReadMode::Newest, |mode, value| {
         if value.eq_ignore_ascii_case(b"fresh") {
             Ok(ReadMode::Fresh)

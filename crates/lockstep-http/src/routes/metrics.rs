@@ -239,4 +239,12 @@ fn register_index_metrics(registry: &mut Registry, api: &Api) {
     registry.register("index_documents", "Documents in the index", documents);
     registry.register("index_bytes", "Size of the index's segments", bytes);
     registry.register("index_segments", "Segments of the index", segments);
+    if let Some(stats) = api.engine.get_version().map(|version| version.changes.get_stats()) {
+        for (name, help, value) in [
+            ("change_log_bytes", "Size of the change log", stats.byte_count),
+            ("change_log_first_task_uid", "First task in the change log", stats.first_task_uid),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+    }
 }

@@ -132,6 +132,10 @@ fn add_document_routes(table: &mut RouteTable) {
         .with_task("Delete the documents that match a filter")
         .with_query(&["customMetadata", "version"])
         .with_body::<FilterDeletion>();
+    table.add("GET /changes", DocumentsGet, call!(crate::changes::get_changes))
+        .with_summary("List the ids of the documents that finished tasks have changed")
+        .with_query(crate::changes::PARAMETERS)
+        .with_response::<crate::changes::ChangePageObject>();
 }
 
 #[rustfmt::skip]

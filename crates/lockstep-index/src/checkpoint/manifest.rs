@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::changes::{ChangeLog, ChangeLogRecord};
 use crate::migration::IndexLabel;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
@@ -35,6 +36,9 @@ struct Manifest {
     engine_version: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     shards: Option<Arc<ShardState>>,
+    /// `None` before release 0.4.0.
+    #[serde(default)]
+    changes: Option<ChangeLogRecord<SectionId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,6 +178,7 @@ impl RecordEncoder {
 pub(super) fn list_sections(version: &Version) -> Vec<Arc<Section>> {
     let mut encoder = RecordEncoder::default();
     encoder.encode_indexes(version);
+    version.changes.encode_record(|section| encoder.encode_section(section));
     encoder.sections
 }
 
@@ -181,6 +186,7 @@ pub(super) fn list_sections(version: &Version) -> Vec<Arc<Section>> {
 pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexFile]) -> Vec<u8> {
     let mut encoder = RecordEncoder::default();
     let indexes = encoder.encode_indexes(version);
+    let changes = Some(version.changes.encode_record(|section| encoder.encode_section(section)));
     let locate_section = |section: &Arc<Section>| {
         let location = section.get_location().expect("every section is packed");
         (files.binary_search(&location.file.id).expect("every file is listed"), location.range)
@@ -190,6 +196,7 @@ pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexF
         indexes,
         engine_version: version.engine_version,
         shards: version.shards.clone(),
+        changes,
     })
 }
 
@@ -216,6 +223,10 @@ pub(super) fn open_version(
         indexes: indexes.into_iter().collect(),
         engine_version: manifest.engine_version,
         shards: manifest.shards,
+        changes: match manifest.changes {
+            Some(record) => ChangeLog::open_record(record, |id| decoder.get_section(id)),
+            None => ChangeLog::begin_after(checkpoint.position),
+        },
         ..Version::default()
     };
     if !crate::migration::has_digest(&version, checkpoint.position.digest) {
@@ -267,6 +278,7 @@ impl RecordDecoder<'_> {
             pending_merges: record.pending_merges.into_iter().map(open_merge).try_collect()?,
             queued_folds: record.queued_folds.into_iter().map(open_merge).try_collect()?,
             metadata: record.metadata,
+            changed_ids: None,
             dictionary,
             schema,
         };

@@ -148,6 +148,7 @@ impl Checkpointer {
         pack_sections(&self.files, &sections)?;
         let files = self.sync_files(&sections)?;
         let manifest = encode_manifest(version, &files);
+        version.changes.map_relocated_sections();
         self.files.page_errors().check_count(version.page_error_count)?;
         let shard = version.get_shard().unwrap_or(0);
         let checkpoint = Arc::new(Checkpoint { position, files, manifest, shard });
@@ -336,7 +337,8 @@ impl Checkpointer {
 
     /// Replaces a checkpoint of format version 1, whose files stay until the new one is durable.
     fn migrate_checkpoint(&self, old: &Checkpoint, policy: &MergePolicy) -> io::Result<Version> {
-        let version = migration::rebuild_version(&self.files, policy, old)?;
+        let mut version = migration::rebuild_version(&self.files, policy, old)?;
+        version.changes = crate::ChangeLog::begin_after(old.position);
         self.install_version(version.clone())?;
         Ok(version)
     }

@@ -54,6 +54,8 @@ pub struct EngineOptions {
     pub memory_budget: MemoryBudget,
     /// Limit on the bytes of files and documents that a scrub reads.
     pub scrub_bytes_per_second: u64,
+    /// The change log drops a batch once the later ones have this size.
+    pub change_log_bytes: u64,
 }
 
 impl Default for EngineOptions {
@@ -65,6 +67,7 @@ impl Default for EngineOptions {
             storage_limits: StorageLimits::default(),
             memory_budget: MemoryBudget::default(),
             scrub_bytes_per_second: 1 << 30,
+            change_log_bytes: 256 << 20,
         }
     }
 }
@@ -316,6 +319,11 @@ impl Engine {
             },
         };
         version.position = Some(position);
+        let result = (batch, &outcomes[..], position);
+        version.changes.record_batch(files, result, self.options.change_log_bytes);
+        if has_version_1_rules {
+            version.changes = crate::ChangeLog::begin_after(position);
+        }
         self.stage_version(update, version);
         Ok(BatchResult { position, outcomes })
     }

@@ -219,6 +219,9 @@ impl<'a> TaskApplier<'a> {
             step.reject(if is_write { error } else { add_index_context(error, uid) })
         })?;
         index.metadata.updated_at = self.task.enqueued_at;
+        if let Some(ids) = index.changed_ids.take() {
+            self.version.changes.add_pending_task(self.task.uid, *ids);
+        }
         plan_merges(&mut index, self.merge_policy, &self.files.limits);
         self.version.indexes.insert(uid.to_owned(), Arc::new(index));
         Ok(result)

@@ -3,6 +3,7 @@
 use croaring::Bitmap;
 
 use super::summary::ChangeSummary;
+use crate::changes::ChangedIds;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
 use crate::segment::{Patch, PatchBuffer};
 use crate::versioning::{Decision, StoredDocument, WriteResult};
@@ -125,6 +126,7 @@ impl Resolution {
         counts.outdated +=
             i64::from(result.is_outdated && (target.stored.is_some() || !is_deletion));
         let document = if result.is_verbatim { row_document } else { &result.document };
+        record_changed_id(&mut self.summary.changed_ids, index, &target, decision, document);
         match (decision, target.stored) {
             (Decision::Skip, _) => {}
             (Decision::Tombstone(floor), stored) => {
@@ -210,5 +212,30 @@ impl Resolution {
             json: patch,
             versions: &result.stamp,
         });
+    }
+}
+
+/// Adds `target` to `ids`, unless `decision` leaves its JSON as it is. `document` is the new JSON.
+#[inline]
+fn record_changed_id(
+    ids: &mut ChangedIds,
+    index: &IndexView,
+    target: &Target,
+    decision: Decision,
+    document: &str,
+) {
+    let is_deleted = match (decision, target.stored) {
+        (Decision::Skip, _) | (Decision::Tombstone(_), None) => return,
+        (Decision::Tombstone(_), Some(_)) => true,
+        (_, Some((_, stored))) if stored.json == document => return,
+        _ => false,
+    };
+    match (target.row, target.stored) {
+        (Some(row), _) => ids.push_row(row, target.id, is_deleted),
+        (None, Some((DocumentAddress { segment_index, ordinal }, _))) => {
+            let sequence = index.segments[segment_index].get_sequence(ordinal);
+            ids.push_selected(sequence, target.id, is_deleted);
+        }
+        (None, None) => unreachable!("a target has a row or a stored document"),
     }
 }

@@ -4,6 +4,7 @@
 use compact_str::CompactString;
 use lockstep_types::{ApiError, ErrorCode};
 
+use crate::changes::ChangedIds;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::task_error::{FailureStep, Rejection, SelectionCounts};
 use crate::totals::TotalsDelta;
@@ -26,6 +27,7 @@ pub(super) struct ChangeSummary {
     pub counts: DocumentCounts,
     /// The new floors of absent ids.
     pub floors: Vec<(CompactString, WriteVersion, Option<Box<FloorCondition>>)>,
+    pub changed_ids: ChangedIds,
 }
 
 impl ChangeSummary {
@@ -33,6 +35,7 @@ impl ChangeSummary {
     pub fn add_summary(&mut self, other: Self) {
         self.add_sums(&other, 1);
         self.floors.extend(other.floors);
+        self.changed_ids.add_ids(other.changed_ids);
     }
 
     /// Takes linear time for two ascending runs.
@@ -43,6 +46,7 @@ impl ChangeSummary {
     /// Removes the effects of some of the documents. Both summaries must have sorted floors.
     pub fn remove_summary(&mut self, other: &Self) {
         self.add_sums(other, -1);
+        self.changed_ids.subtract_ids(other.changed_ids.clone());
         let mut removed = other.floors.iter().peekable();
         self.floors
             .retain(|(id, ..)| removed.next_if(|(removed_id, ..)| removed_id == id).is_none());

@@ -58,6 +58,7 @@ pub(super) fn finish_change(
     };
     change.record_summary((files, index), summary, selection, enqueued_at)?;
     correct_floors((files, index), (change, summary), selection, enqueued_at)?;
+    index.changed_ids = Some(Box::new(summary.changed_ids.clone()));
     Ok(DocumentCounts { selection, ..summary.counts })
 }
 

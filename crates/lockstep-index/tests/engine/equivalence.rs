@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use lockstep_index::analysis::Namespace;
 use lockstep_index::filter::evaluate_deletion_filter;
-use lockstep_index::{EngineOptions, IndexView, MergePolicy, SegmentView};
+use lockstep_index::{Change, EngineOptions, IndexView, MergePolicy, SegmentView};
 use lockstep_types::{Checkpoint, Digest, ENGINE_VERSION, IndexEngine, TaskOutcome};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
+use crate::change_log::assert_changes_equal_difference;
 use crate::generator::{PRICE_COUNT, TaskGenerator, VersionMode, WORDS};
+use crate::harness::shard_oracle::read_changes;
 use crate::harness::{Task, TestEngine, compute_enqueued_at, list_documents, select_documents};
 use crate::model::{Model, ModelIndex};
 use crate::refusals::Refusal;
@@ -28,6 +30,7 @@ struct Expectation {
     model: Model,
     outcome: TaskOutcome,
     digest: Digest,
+    changes: Vec<Change>,
 }
 
 fn find_word(segment: &SegmentView, word: &str) -> Vec<u32> {
@@ -122,7 +125,7 @@ fn compute_expectations(tasks: &[Task], engine_version: u32) -> Vec<Expectation>
         let expected = model.apply_task(task, enqueued_at);
         let refusal = outcome.error.as_ref().and_then(Refusal::from_error);
         if refusal.as_ref().is_some_and(|refusal| model.allowed_refusals.contains(refusal)) {
-            model = old_model;
+            model = old_model.clone();
         } else {
             assert_eq!(
                 result,
@@ -132,7 +135,11 @@ fn compute_expectations(tasks: &[Task], engine_version: u32) -> Vec<Expectation>
                 task.payload.trim()
             );
         }
+        let task_uid = reference.get_position().unwrap().task_uid;
+        let changes = read_changes(&[reference.engine.get_version().unwrap()], task_uid, 1000);
+        assert_changes_equal_difference(&changes, task, [&old_model, &model]);
         Expectation {
+            changes,
             model: model.clone(),
             outcome,
             digest: reference.get_position().unwrap().digest,
@@ -274,6 +281,11 @@ fn run_seed(seed: u64, engine_version: u32, rebuilds: bool) {
         }
         assert_state(&engine, &expectations);
     }
+    let page_length = random.random_range(1..50);
+    assert_eq!(
+        read_changes(&[engine.engine.get_version().unwrap()], 0, page_length),
+        Vec::from_iter(expectations.into_iter().flat_map(|expected| expected.changes))
+    );
     assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
 }
 

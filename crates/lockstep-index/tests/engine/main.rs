@@ -1,6 +1,7 @@
 //! Tests of the index engine through its public interface.
 
 mod bulk;
+mod change_log;
 mod dotted_keys;
 mod equivalence;
 mod floors;

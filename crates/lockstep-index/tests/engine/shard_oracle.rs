@@ -1,8 +1,9 @@
 //! Compares the shards of a cluster with an unsharded engine that has applied the same tasks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use lockstep_index::{EngineOptions, IndexView, LocalShards, Version};
+use lockstep_index::{Change, ChangePosition, EngineOptions, IndexView, LocalShards, Version};
 use lockstep_types::{
     ApiError, BatchInput, ENGINE_VERSION, ErrorCode, IndexOperation, TaskInput, TaskOutcome,
 };
@@ -42,8 +43,28 @@ fn collect_versions(views: &[&IndexView]) -> BTreeMap<(String, String), Value> {
     entries
 }
 
+/// Reads the changes from the task `first_uid` on, in pages that combine all `versions`.
+pub fn read_changes(versions: &[Arc<Version>], first_uid: u64, page_length: usize) -> Vec<Change> {
+    let (mut start, mut changes) = (ChangePosition::from_task(first_uid), Vec::new());
+    let end = ChangePosition::from_task(versions[0].position.map_or(0, |it| it.task_uid + 1));
+    while start < end {
+        let read_page = |version: &Arc<Version>| {
+            version.changes.read_page(start..end, page_length, |_| true).unwrap()
+        };
+        let mut page = read_page(&versions[0]);
+        versions[1..].iter().for_each(|version| page.merge_page(read_page(version), page_length));
+        assert!(page.changes.len() <= page_length && page.end > start);
+        start = page.end;
+        changes.extend(page.changes);
+    }
+    changes
+}
+
 pub fn assert_equal_state(shards: &LocalShards, expected: &Version) {
     let versions = shards.list_versions();
+    let first_uid = expected.position.map_or(0, |position| position.task_uid.saturating_sub(8));
+    let expected_changes = read_changes(&[Arc::new(expected.clone())], first_uid, 1000);
+    assert_eq!(read_changes(&versions, first_uid, 37), expected_changes);
     for (shard, version) in (0..).zip(&versions) {
         assert_eq!(version.position, versions[0].position);
         assert!(version.indexes.keys().eq(expected.indexes.keys()));

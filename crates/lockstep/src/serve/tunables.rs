@@ -108,6 +108,8 @@ define_tunables! {
         "How long a shutdown waits for open requests";
     indexing_threads(0) => engine.indexing_thread_count:
         "Threads that index large payloads; 0 means one per core";
+    change_log_bytes(0) => engine.change_log_bytes:
+        "Size of the newest changes that GET /changes retains, for at most a day";
 
     heartbeat_interval_ms(1) => cluster.raft.heartbeat_interval:
         "Period of Raft heartbeats";

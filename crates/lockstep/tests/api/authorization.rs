@@ -12,6 +12,7 @@ const PUBLIC_PATHS: &[&str] = &["/", "/health", "/health/fresh", "/openapi.json"
 const INDEX_SCOPED_PREFIXES: &[&str] = &[
     "/indexes",
     "/swap-indexes",
+    "/changes",
     "/multi-search",
     "/stats",
     "/tasks",

@@ -5,6 +5,7 @@
 mod access;
 mod authorization;
 mod backpressure;
+mod changes;
 mod commands;
 mod connection_eviction;
 mod csv_mode;

@@ -10,7 +10,7 @@ use crate::forked_history::{add_parts, assert_fork_error, clear_runtime_director
 use crate::undo::*;
 use crate::undo_outcomes::{pin_tasks, read_ids, take_backup, undo_tasks};
 
-async fn create_image(cluster: &mut Cluster) -> Result<DiskImage> {
+pub async fn create_image(cluster: &mut Cluster) -> Result<DiskImage> {
     cluster.terminate_node(0).await?;
     let image = cluster.create_image(0)?;
     cluster.verify_convergence().await?;
@@ -18,7 +18,7 @@ async fn create_image(cluster: &mut Cluster) -> Result<DiskImage> {
 }
 
 /// The only voter trusts its disk without an operator.
-async fn start_from_image(cluster: &mut Cluster, image: &DiskImage) -> Result<()> {
+pub async fn start_from_image(cluster: &mut Cluster, image: &DiskImage) -> Result<()> {
     cluster.roll_back_disk(0, image)?;
     clear_runtime_directory(cluster, 0);
     cluster.verify_convergence().await.map(drop)

@@ -6,6 +6,7 @@
 mod abandoned_writes;
 mod backup_history;
 mod catalog;
+mod change_feed;
 mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
