@@ -24,6 +24,8 @@ pub struct ReplicaConfig {
     pub suspension_timeout: Duration,
     /// How long a forwarded read may take before the node tries the next target.
     pub forward_timeout: Duration,
+    /// How long a busy node's call to a shard may wait for the calls of other reads.
+    pub shard_batch_delay: Duration,
     /// Whether reads get `replica_unavailable` instead of `stale: true`.
     pub refuses_stale_reads: bool,
     /// Smallest document payload that replicas prepare before registration.
@@ -72,6 +74,7 @@ impl Default for ReplicaConfig {
             finish_grouping_interval: Duration::from_millis(40),
             suspension_timeout: Duration::from_secs(5),
             forward_timeout: Duration::from_millis(250),
+            shard_batch_delay: Duration::from_millis(2),
             refuses_stale_reads: false,
             min_preparation_bytes: 64 << 10,
             preparation_timeout: Duration::from_secs(300),

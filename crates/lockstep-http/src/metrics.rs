@@ -24,6 +24,10 @@ pub(crate) struct Metrics {
     pub request_durations: Family<RequestLabels, Histogram>,
     pub errors: Family<[(&'static str, &'static str); 1], Counter>,
     pub stale_reads: Counter,
+    pub restarted_reads: Counter,
+    pub shard_round_durations: Histogram,
+    pub shard_call_waits: Histogram,
+    pub shard_call_durations: Histogram,
 }
 
 impl Metrics {
@@ -34,6 +38,10 @@ impl Metrics {
             }),
             errors: Family::default(),
             stale_reads: Counter::default(),
+            restarted_reads: Counter::default(),
+            shard_round_durations: Histogram::new(DURATION_BUCKET_SECONDS),
+            shard_call_waits: Histogram::new(DURATION_BUCKET_SECONDS),
+            shard_call_durations: Histogram::new(DURATION_BUCKET_SECONDS),
         }
     }
 

@@ -24,6 +24,9 @@ pub enum Lane {
     Relay,
     /// Client requests that one node forwards to another.
     Forward,
+    /// A shard's part of a read. One connection to each member lets requests carry the TCP
+    /// acknowledgements of replies.
+    Shard,
 }
 
 impl Lane {

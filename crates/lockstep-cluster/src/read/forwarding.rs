@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use lockstep_runtime::{Lane, Request};
 use lockstep_types::{AppliedPosition, NodeId, ShardId};
 use parking_lot::Mutex;
@@ -17,7 +18,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::MinTask;
 use super::circuit_breaker::CircuitBreaker;
-use super::long_reads::{Decline, OlderVersion, PollProgress, ReadReply};
+use super::long_reads::{Decline, OlderVersion, PollProgress, ReadPoll, ReadReply, ShardPoll};
+use super::shard_batches::ShardBatches;
+use super::shard_members::ShardMembers;
 use crate::replica::{ReplicaContext, ReplicaState};
 
 /// How long a target's next reply is awaited, beyond `minTaskTimeoutMs`.
@@ -48,6 +51,9 @@ pub(super) enum Requirement {
 pub struct ShardTerms {
     pub shard: ShardId,
     pub position: AppliedPosition,
+    /// The hash of the read's tenant token, or 0. A tenant has the same share of the receiver as its
+    /// own requests would.
+    pub tenant: u64,
     /// An older version is of use only if it has this many tasks.
     pub(super) min_task_count: u64,
     /// Whether the answer is stale in any case, so that the version is not worth a wait.
@@ -99,8 +105,11 @@ pub(super) struct Forwarder {
     context: Arc<ReplicaContext>,
     state: Arc<ReplicaState>,
     /// Calls run here, so that the connections that they open never wait behind searches.
-    cluster_runtime: Handle,
+    pub cluster_runtime: Handle,
     statistics: Mutex<TargetStatistics>,
+    /// Present if the targets are the members of one shard. The attempts of such a read are polled on
+    /// `cluster_runtime`, and need no tasks of their own.
+    pub shard: Option<(Arc<ShardMembers>, Arc<ShardBatches>)>,
     pub breaker: Arc<CircuitBreaker>,
 }
 
@@ -111,20 +120,21 @@ impl Forwarder {
             state,
             cluster_runtime: Handle::current(),
             statistics: Mutex::default(),
+            shard: None,
             breaker: Arc::default(),
         }
     }
 
-    pub fn with_new_statistics(&self) -> Self {
-        let (context, state) = (self.context.clone(), self.state.clone());
-        let cluster_runtime = self.cluster_runtime.clone();
+    /// It must be called on the cluster runtime.
+    pub fn create_for_shard(&self) -> Self {
         Self {
-            context,
-            state,
-            cluster_runtime,
-            statistics: Mutex::default(),
-            breaker: Arc::default(),
+            shard: Some(Default::default()),
+            ..Self::new(self.context.clone(), self.state.clone())
         }
+    }
+
+    pub fn get_min_latency(&self, targets: &[NodeId]) -> Duration {
+        self.shard.as_ref().map_or(Duration::ZERO, |(members, _)| members.get_min_latency(targets))
     }
 
     /// Removes the targets that were recently slow, failed or declined.
@@ -135,6 +145,9 @@ impl Forwarder {
 
     /// Takes the candidates in turn, and an avoided one only if there is no other.
     fn select_target(&self, candidates: Vec<NodeId>) -> Option<NodeId> {
+        if let Some((members, batches)) = &self.shard {
+            return members.select_member(&candidates, batches.find_open_batch());
+        }
         let mut preferred = candidates.clone();
         self.retain_preferred(&mut preferred);
         let candidates = if preferred.is_empty() { candidates } else { preferred };
@@ -144,6 +157,9 @@ impl Forwarder {
     }
 
     fn avoid_target(&self, id: NodeId) {
+        if let Some((members, _)) = &self.shard {
+            return members.avoid_member(id);
+        }
         let (mut statistics, now) = (self.statistics.lock(), Instant::now());
         statistics.avoided_until.retain(|_, until| *until > now);
         statistics.avoided_until.insert(id, now + AVOIDANCE_DURATION);
@@ -176,12 +192,14 @@ struct CurrentAttempt {
 pub(super) struct Attempts<'a> {
     forwarder: &'a Forwarder,
     request: Bytes,
-    calls: FuturesUnordered<AbortOnDropHandle<(NodeId, AttemptResult)>>,
+    calls: FuturesUnordered<BoxFuture<'static, Option<(NodeId, AttemptResult)>>>,
     open_targets: BTreeSet<NodeId>,
     tried_targets: BTreeSet<NodeId>,
     current: Option<CurrentAttempt>,
+    /// Until then, the first attempt at a shard may wait for the calls of other reads.
+    pub send_at: Option<Instant>,
     pub progress: Arc<PollProgress>,
-    pub is_any_overloaded: bool,
+    pub overloaded_count: usize,
     pub is_any_stale_only: bool,
     pub unreachable_targets: BTreeSet<NodeId>,
     pub unsuitable_targets: BTreeSet<NodeId>,
@@ -198,8 +216,9 @@ impl<'a> Attempts<'a> {
             open_targets: BTreeSet::new(),
             tried_targets: BTreeSet::new(),
             current: None,
+            send_at: None,
             progress: Arc::default(),
-            is_any_overloaded: false,
+            overloaded_count: 0,
             is_any_stale_only: false,
             unreachable_targets: BTreeSet::new(),
             unsuitable_targets: BTreeSet::new(),
@@ -211,6 +230,14 @@ impl<'a> Attempts<'a> {
     /// Allows one more attempt at each target that has none open and has not failed.
     pub fn forget_ended_attempts(&mut self) {
         self.tried_targets = &self.open_targets | &self.failed_targets;
+    }
+
+    /// If a hedge is due at `now`, postpones it to the result of `get_hedge_time`.
+    pub fn postpone_hedge(&mut self, now: Instant, get_hedge_time: impl FnOnce() -> Instant) {
+        let hedge_at = self.current.as_mut().and_then(|current| current.hedge_at.as_mut());
+        if let Some(hedge_at) = hedge_at.filter(|time| **time <= now) {
+            *hedge_at = get_hedge_time();
+        }
     }
 
     /// Starts an attempt at one of `targets` if one is due. Returns whether any of them may still
@@ -243,7 +270,7 @@ impl<'a> Attempts<'a> {
     }
 
     fn start_attempt(&mut self, target: NodeId, terms: ForwardTerms, now: Instant) {
-        let Forwarder { context, cluster_runtime, breaker, .. } = self.forwarder;
+        let Forwarder { context, cluster_runtime, shard, breaker, .. } = self.forwarder;
         let task_wait = terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
         let is_first = self.tried_targets.is_empty();
         if is_first {
@@ -258,15 +285,39 @@ impl<'a> Attempts<'a> {
         self.tried_targets.insert(target);
         let (context, request, progress, breaker) =
             (context.clone(), self.request.clone(), self.progress.clone(), breaker.clone());
-        self.calls.push(AbortOnDropHandle::new(cluster_runtime.spawn(async move {
+        let (read, send_at) = (ForwardedRead { request, terms }, self.send_at.take());
+        if let Some((members, batches)) = shard {
+            let mut open_call = members.begin_call(target, send_at.unwrap_or(now));
+            let reply = batches.send_call(&context, (target, read), send_at);
+            let call = async move {
+                let reply = reply.await?;
+                breaker.record_reply();
+                let view = context.consensus.get_view();
+                let (context, address) = (&context, &view.members.get(&target)?.address);
+                let send_poll = move |poll: ReadPoll| async move {
+                    let timeout = MAX_FORWARD_DURATION;
+                    match poll.offset {
+                        0 => {
+                            context.call_with_reconnection(address, &ShardPoll(poll), timeout).await
+                        }
+                        _ => context.call_with_reconnection(address, &poll, timeout).await,
+                    }
+                    .ok()
+                };
+                let result = progress.collect_result(reply, send_poll).await?;
+                open_call.record_result(result.is_ok());
+                Some(result)
+            };
+            return self.calls.push(call.map(move |result| Some((target, result))).boxed());
+        }
+        let task = AbortOnDropHandle::new(cluster_runtime.spawn(async move {
             let view = context.consensus.get_view();
             let Some(member) = view.members.get(&target) else {
                 return (target, Some(Err(Decline::Unsuitable)));
             };
-            let (request, timeout) =
-                (ForwardedRead { request, terms }, task_wait + MAX_FORWARD_DURATION);
             let (context, address) = (&context, &member.address);
-            let Ok(reply) = context.call_with_reconnection(address, &request, timeout).await else {
+            let timeout = task_wait + MAX_FORWARD_DURATION;
+            let Ok(reply) = context.call_with_reconnection(address, &read, timeout).await else {
                 return (target, None);
             };
             breaker.record_reply();
@@ -274,16 +325,19 @@ impl<'a> Attempts<'a> {
                 context.call_with_reconnection(address, &poll, MAX_FORWARD_DURATION).await.ok()
             };
             (target, progress.collect_result(reply, send_poll).await)
-        })));
+        }));
+        self.calls.push(task.map(Result::ok).boxed());
     }
 
     /// Returns an answer, or `None` when an attempt has ended without one or another may be due.
     /// It is cancel-safe.
     pub async fn wait_for_event(&mut self) -> Option<Bytes> {
-        let due_at = self.current.map(|current| current.hedge_at.unwrap_or(current.expires_at));
+        let due_at = self
+            .current
+            .map(|it| it.hedge_at.map_or(it.expires_at, |time| time.min(it.expires_at)));
         let (target, result) = tokio::select! {
             biased;
-            Some(call) = self.calls.next() => call.ok()?,
+            Some(call) = self.calls.next() => call?,
             () = async { sleep_until(due_at.expect("the branch is disabled")).await }, if due_at.is_some() => return None,
             else => std::future::pending().await,
         };
@@ -297,17 +351,13 @@ impl<'a> Attempts<'a> {
                 self.forwarder.state.update_counters(|counters| counters.forwarded_read_count += 1);
                 return Some(response);
             }
-            Some(Err(Decline::Overloaded)) => self.is_any_overloaded = true,
+            Some(Err(Decline::Overloaded)) => self.overloaded_count += 1,
             Some(Err(Decline::StaleOnly)) => {
                 self.is_any_stale_only = true;
                 self.unsuitable_targets.remove(&target);
             }
             Some(Err(Decline::Behind(version))) => {
                 self.older_versions.push(version);
-                // A member that keeps its lease is behind by milliseconds.
-                if !version.freshness.stale {
-                    return None;
-                }
             }
             Some(Err(Decline::Failed)) => _ = self.failed_targets.insert(target),
             Some(Err(Decline::Unsuitable)) => _ = self.unsuitable_targets.insert(target),

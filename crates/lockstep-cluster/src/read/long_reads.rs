@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::lease::Freshness;
 
 /// The longest wait of a request for an answer, beyond `minTaskTimeoutMs`.
-const POLL_DURATION: Duration = Duration::from_millis(250);
+pub(super) const POLL_DURATION: Duration = Duration::from_millis(250);
 /// A read is canceled this long after its last poll began.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const PART_BYTES: usize = 2 << 20;
@@ -46,7 +46,7 @@ pub struct OlderVersion {
     pub freshness: Freshness,
 }
 
-type ReadResult = Result<Bytes, Decline>;
+pub(super) type ReadResult = Result<Bytes, Decline>;
 type Execution = Shared<BoxFuture<'static, ReadResult>>;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,13 +66,23 @@ pub(super) enum ReadReply {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadPoll {
     id: u64,
-    offset: usize,
+    pub offset: usize,
 }
 
 impl Request for ReadPoll {
     type Response = ReadReply;
     const SERVICE: &'static str = "replica.poll_read";
     const LANE: Lane = Lane::Bulk;
+}
+
+/// A poll for a shard's call that has left its batch. The answer is probably small and due soon.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ShardPoll(pub ReadPoll);
+
+impl Request for ShardPoll {
+    type Response = ReadReply;
+    const SERVICE: &'static str = "shard.poll_read";
+    const LANE: Lane = Lane::Shard;
 }
 
 /// The receiver's long reads by id, each with the time at which it is canceled.
@@ -88,12 +98,23 @@ impl LongReads {
         task_wait: Duration,
         generate_id: impl FnOnce() -> u64,
     ) -> ReadReply {
-        match timeout(task_wait + POLL_DURATION, &mut execution).await {
-            Ok(Ok(answer)) if answer.len() > PART_BYTES => {
+        let result = timeout(task_wait + POLL_DURATION, &mut execution).await.ok();
+        self.create_first_reply(execution, result, generate_id)
+    }
+
+    /// `result` is that of `execution`, if it has finished.
+    pub fn create_first_reply(
+        self: &Arc<Self>,
+        mut execution: BoxFuture<'static, ReadResult>,
+        result: Option<ReadResult>,
+        generate_id: impl FnOnce() -> u64,
+    ) -> ReadReply {
+        match result {
+            Some(Ok(answer)) if answer.len() > PART_BYTES => {
                 execution = std::future::ready(Ok(answer)).boxed();
             }
-            Ok(result) => return ReadReply::Complete(result),
-            Err(_) => {}
+            Some(result) => return ReadReply::Complete(result),
+            None => {}
         }
         let id = generate_id();
         self.0.lock().insert(id, (execution.shared(), Instant::now() + ABANDONMENT_TIMEOUT));

@@ -8,7 +8,7 @@
 //! | Knows of a peer that is ahead | Is forwarded, and answered here if the peer declines |
 //! | Has asked its peers, and knows of neither | Is answered here with `stale: true` |
 //!
-//! A node that answers a read asks other shards for their parts with [`ReadCoordinator::call_shard`].
+//! A node that answers a read asks other shards for their parts with [`ReadCoordinator::call_shards`].
 
 mod circuit_breaker;
 mod coordinator;
@@ -16,12 +16,17 @@ mod forwarding;
 mod gate;
 mod long_reads;
 mod peers;
+mod shard_batches;
+mod shard_limits;
+mod shard_members;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use coordinator::{ReadCoordinator, ReadVersion, ShardFailure, build_unavailable_error};
+pub use coordinator::{
+    ReadCoordinator, ReadVersion, ShardCalls, ShardFailure, build_unavailable_error,
+};
 pub use forwarding::{ForwardTerms, ShardTerms};
 use futures::future::BoxFuture;
 pub use gate::{ReadGate, VersionCheck};

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
+use bytes::Bytes;
 use lockstep_cluster::lease::Freshness;
 use lockstep_cluster::read::{
-    Decline, OlderVersion, ReadGate, ReadVersion, ShardFailure, ShardTerms,
+    Decline, OlderVersion, ReadGate, ReadVersion, ShardCalls, ShardFailure, ShardTerms,
 };
 use lockstep_index::Version;
 use lockstep_search::{MergeStep, PartialSearch, ReadRequest, ShardCall, merge_partial_searches};
@@ -16,6 +15,7 @@ use lockstep_types::{ApiError, EngineError, ErrorCode, WorkContext};
 use crate::Api;
 use crate::admission::{SearchPermit, Sender};
 use crate::auth::Access;
+use crate::executor::wait_for_turn;
 use crate::request::{
     ReadContext, ReadOutput, ReadParser, ReadStep, Request, run_on_version, start_read,
 };
@@ -31,6 +31,15 @@ enum Interruption {
 impl From<ApiError> for Interruption {
     fn from(error: ApiError) -> Self {
         Self::Refused(error)
+    }
+}
+
+impl From<ShardFailure> for Interruption {
+    fn from(failure: ShardFailure) -> Self {
+        match failure {
+            ShardFailure::Behind(older) => Self::Behind(older),
+            ShardFailure::Refused(error) => Self::Refused(error),
+        }
     }
 }
 
@@ -61,13 +70,14 @@ impl<'a> ShardedRead<'a> {
         gate: &ReadGate<'_>,
         mut step: ReadStep,
     ) -> Result<ApiResult<Vec<u8>>, EngineError> {
-        let start_time = Instant::now();
+        let (start_time, mut is_admitted) = (Instant::now(), false);
         loop {
             let (request, finish) = match step {
                 ReadStep::Finished(json) => return Ok(Ok(json)),
                 ReadStep::ReadDocuments(request, finish) => (request, finish),
             };
-            let next_step = match self.gather_output(gate, &request, start_time).await {
+            let next_step = match self.gather_output(gate, &request, start_time, is_admitted).await
+            {
                 Ok(output) => finish(&self.get_context(), &request, output).map(ReadStep::Finished),
                 Err(Interruption::Behind(older)) => match self.return_to_version(older).await {
                     Ok(_permit) => run_on_version(self.api, self.version, || self.restart_read())?,
@@ -76,6 +86,7 @@ impl<'a> ShardedRead<'a> {
                 Err(Interruption::Refused(error)) => Err(error),
                 Err(Interruption::Engine(error)) => return Err(error),
             };
+            is_admitted = true;
             step = match next_step {
                 Ok(step) => step,
                 Err(error) => return Ok(Err(error)),
@@ -95,6 +106,7 @@ impl<'a> ShardedRead<'a> {
 
     async fn return_to_version(&mut self, older: OlderVersion) -> ApiResult<SearchPermit<'a>> {
         let api = self.api;
+        api.metrics.restarted_reads.inc();
         *self.version = api.engine.get_version_at(older.position.batch_uid).map_err(|_| {
             api_error!(
                 ErrorCode::ReplicaUnavailable,
@@ -112,6 +124,7 @@ impl<'a> ShardedRead<'a> {
         gate: &ReadGate<'_>,
         request: &ReadRequest,
         start_time: Instant,
+        is_admitted: bool,
     ) -> Result<ReadOutput, Interruption> {
         let (api, version, work) = (self.api, &**self.version, &self.request.work);
         let read_version = ReadVersion {
@@ -120,19 +133,23 @@ impl<'a> ShardedRead<'a> {
             allows_stale: self.allows_stale,
         };
         let sender = self.access.credential.get_sender();
-        let send_call = |ShardCall { shard, bytes }| async move {
-            if Some(shard) == version.get_shard() {
+        let run_round = async |calls: Vec<ShardCall>, is_admitted| {
+            let (own_calls, requests): (Vec<_>, Vec<_>) = (calls.into_iter())
+                .map(|call| (call.shard, call.bytes))
+                .partition(|(shard, _)| Some(*shard) == version.get_shard());
+            let tenant = sender.token_hash.unwrap_or(0);
+            let calls = ShardCalls { version: read_version, tenant, is_admitted, requests };
+            // The other calls are sent before this node's own part blocks the thread.
+            let (start_time, mut replies) = (Instant::now(), Vec::new());
+            let other_replies = api.node.replica().reads.call_shards(gate, calls)?;
+            for (shard, call) in own_calls {
                 // Each call has its own budget, so that the answer does not depend on the node.
                 let work = &WorkContext::default();
-                return Ok((shard, execute_call(api, version, &bytes, sender, true, work).await?));
+                replies.push((shard, execute_call(api, version, &call, sender, true, work).await?));
             }
-            let message = [&sender.token_hash.unwrap_or(0).to_le_bytes(), &bytes[..]].concat();
-            let reads = &api.node.replica().reads;
-            match reads.call_shard(gate, read_version, shard, message.into()).await {
-                Ok(reply) => Ok((shard, reply)),
-                Err(ShardFailure::Behind(older)) => Err(Interruption::Behind(older)),
-                Err(ShardFailure::Refused(error)) => Err(Interruption::Refused(error)),
-            }
+            replies.extend(other_replies.await?);
+            api.metrics.shard_round_durations.observe(start_time.elapsed().as_secs_f64());
+            Ok::<_, Interruption>(replies)
         };
         let needs_merge = request.list_shards(version).len() > 1;
         let (mut search, mut replies, mut json) =
@@ -142,18 +159,17 @@ impl<'a> ShardedRead<'a> {
                 true => Some(api.search_admission.acquire_permit(sender, true).await?),
                 false => None,
             };
+            let is_admitted = is_admitted || !replies.is_empty();
             let merge =
                 || merge_partial_searches(&mut search, version, request, replies, work, &mut json);
-            let mut calls = match run_on_version(api, version, merge)?? {
+            let calls = match run_on_version(api, version, merge)?? {
                 MergeStep::Finished(summaries) => {
                     return Ok(ReadOutput { json, summaries, start_time });
                 }
                 MergeStep::Calls(calls) => calls,
             };
             drop(permit);
-            // The other calls are sent before this node's own part blocks the thread.
-            calls.sort_by_key(|call| Some(call.shard) == version.get_shard());
-            replies = try_join_all(calls.into_iter().map(send_call)).await?;
+            replies = run_round(calls, is_admitted).await?;
         }
     }
 }
@@ -166,22 +182,25 @@ async fn execute_call(
     is_admitted: bool,
     work: &WorkContext,
 ) -> Result<Bytes, Interruption> {
-    let _permit = api.search_admission.acquire_permit(sender, is_admitted).await?;
+    let start_time = Instant::now();
+    let _permit = wait_for_turn(api.search_admission.acquire_permit(sender, is_admitted)).await?;
+    let wait_duration = start_time.elapsed();
     let execute = || lockstep_search::execute_partial_search(version, call, work);
     let reply = run_on_version(api, version, execute)?;
+    api.metrics.shard_call_waits.observe(wait_duration.as_secs_f64());
+    api.metrics.shard_call_durations.observe((start_time.elapsed() - wait_duration).as_secs_f64());
     Ok(api.search_admission.admit_response(reply)?)
 }
 
-/// Answers another node's call. `message` begins with the hash of the read's tenant token, or 0, so
-/// that a tenant has the same share of this node as its own requests would.
+/// Answers another node's call.
 pub(crate) async fn serve_shard_call(
     api: &Api,
-    mut message: &[u8],
+    message: &[u8],
     terms: ShardTerms,
     work: &WorkContext,
 ) -> Result<Bytes, Decline> {
-    let token_hash = message.try_get_u64_le().or(Err(Decline::Unsuitable))?;
-    let sender = Sender { key_usage: None, token_hash: Some(token_hash).filter(|hash| *hash != 0) };
+    let sender =
+        Sender { key_usage: None, token_hash: Some(terms.tenant).filter(|hash| *hash != 0) };
     let version = api.engine.get_version_at(terms.position.batch_uid).ok();
     let version = version
         .filter(|it| it.position == Some(terms.position) && it.get_shard() == Some(terms.shard))

@@ -40,7 +40,7 @@ pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
 
 #[rustfmt::skip]
 fn register_http_metrics(registry: &mut Registry, api: &Api) {
-    let Metrics { request_durations, errors, stale_reads } = &api.metrics;
+    let Metrics { request_durations, errors, stale_reads, .. } = &api.metrics;
     let waiting_count = api.search_admission.count_waiting_searches() as i64;
     let upload_count = api.usage.get_count(Resource::Upload);
     let connection_count = ConstGauge::new(api.connections.count_connections() as i64);
@@ -48,6 +48,10 @@ fn register_http_metrics(registry: &mut Registry, api: &Api) {
     registry.register("http_errors", "Error responses by code", errors.clone());
     registry.register("http_connections", "Open client connections", connection_count);
     registry.register("stale_reads", "Index reads answered as stale", stale_reads.clone());
+    registry.register("restarted_reads", "Reads that began again at a shard's older version", api.metrics.restarted_reads.clone());
+    registry.register("shard_round_duration_seconds", "Latency of a read's calls to all its shards", api.metrics.shard_round_durations.clone());
+    registry.register("shard_call_wait_seconds", "Queue time of this shard's part of a read", api.metrics.shard_call_waits.clone());
+    registry.register("shard_call_duration_seconds", "Execution time of that part", api.metrics.shard_call_durations.clone());
     registry.register("waiting_searches", "Searches in the queue", ConstGauge::new(waiting_count));
     let budget = &api.config.memory_budget;
     registry.register("memory_budget_bytes", "The memory budget", ConstGauge::new(budget.limit_bytes() as i64));

@@ -38,7 +38,7 @@ const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 fn get_max_connection_count(lane: Lane) -> usize {
     match lane {
-        Lane::Raft | Lane::Control | Lane::Payload | Lane::Relay => 1,
+        Lane::Raft | Lane::Control | Lane::Payload | Lane::Relay | Lane::Shard => 1,
         Lane::Forward => 4,
         Lane::Bulk => 16,
     }

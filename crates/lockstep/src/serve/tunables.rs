@@ -136,6 +136,8 @@ define_tunables! {
         "A replica that lacks a task and does not answer the leader within this time loses its lease";
     forward_timeout_ms(1) => cluster.replica.forward_timeout:
         "How long a forwarded search may take before the node tries the next target";
+    shard_batch_delay_ms(0) => cluster.replica.shard_batch_delay:
+        "How long a busy node's call to a shard may wait to share a message with others; 0 sends each alone";
     preparation_timeout_ms(0) => cluster.replica.preparation_timeout:
         "Longest delay of a registration by preparation; 0 disables preparation";
     max_batch_attempts(1) => cluster.replica.max_batch_attempts:

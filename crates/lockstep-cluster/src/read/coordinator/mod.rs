@@ -2,6 +2,7 @@
 
 mod route;
 mod shard_call;
+mod shard_round;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,11 +13,12 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::route::Route;
-pub use self::shard_call::{ReadVersion, ShardFailure};
+pub use self::shard_round::{ReadVersion, ShardCalls, ShardFailure};
 use super::forwarding::{
     Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
 };
-use super::long_reads::{Decline, LongReads, ReadReply};
+use super::long_reads::{Decline, LongReads, ReadReply, ShardPoll};
+use super::shard_limits::ShardLimits;
 use super::{
     LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
 };
@@ -58,6 +60,9 @@ pub struct ReadCoordinator {
     scrubber: Arc<Scrubber>,
     forwarder: Forwarder,
     shard_forwarders: Mutex<BTreeMap<ShardId, Arc<Forwarder>>>,
+    shard_limits: Arc<ShardLimits>,
+    /// When the batches for all shards are sent next, unless that has passed.
+    batch_send_time: Mutex<Instant>,
     long_reads: Arc<LongReads>,
     handler: Mutex<Option<ReadHandler>>,
 }
@@ -74,6 +79,9 @@ impl ReadCoordinator {
             (Forwarder::new(context.clone(), state.clone()), Mutex::default());
         let long_reads = Arc::default();
         context.register_service(&long_reads, LongReads::handle_poll);
+        context.register_service(&long_reads, |reads, ShardPoll(poll)| {
+            LongReads::handle_poll(reads, poll)
+        });
         let reads = Arc::new(Self {
             context,
             state,
@@ -82,10 +90,13 @@ impl ReadCoordinator {
             scrubber,
             forwarder,
             shard_forwarders: Mutex::default(),
+            shard_limits: Arc::default(),
+            batch_send_time: Instant::now().into(),
             long_reads,
             handler,
         });
         reads.context.register_service(&reads, Self::handle_forwarded_read);
+        reads.context.register_service(&reads, Self::handle_shard_batch);
         reads
     }
 
@@ -184,11 +195,6 @@ impl ReadCoordinator {
         let Some(handler) = self.handler.lock().clone() else {
             return ReadReply::Complete(Err(Decline::Unsuitable));
         };
-        if let Some(terms) = read.terms.get_shard_terms()
-            && let Err(decline) = self.wait_for_shard_version(terms).await
-        {
-            return ReadReply::Complete(Err(decline));
-        }
         let task_wait = read.terms.min_task.map_or(Duration::ZERO, |min_task| min_task.timeout);
         let generate_id = || self.context.runtime.random.generate_u64();
         self.long_reads.start_read(handler(read.request, read.terms), task_wait, generate_id).await

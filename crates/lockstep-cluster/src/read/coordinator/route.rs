@@ -154,7 +154,7 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
         let status = self.get_lease_status();
         let is_stale_only = status == LeaseStatus::StaleOnly
             || (status != LeaseStatus::Usable && self.attempts.is_any_stale_only);
-        if is_stale_only && self.allows_stale && !self.attempts.is_any_overloaded {
+        if is_stale_only && self.allows_stale && self.attempts.overloaded_count == 0 {
             // The leader keeps naming such holders. Only one with another reason is asked again.
             self.exhausted_at.get_or_insert(context.get_time());
             let is_any_held =
@@ -164,7 +164,7 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
         if status != LeaseStatus::Absent {
             return Ok(true);
         }
-        if self.attempts.is_any_overloaded
+        if self.attempts.overloaded_count > 0
             || (named_at.is_some() && self.has_retried && held_at.is_none())
         {
             return Err(self.build_error());
@@ -210,7 +210,7 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
     fn build_error(&self) -> ApiError {
         match &self.failure {
             Some(error) => build_failure_error(Some(error)),
-            None if self.attempts.is_any_overloaded => ApiError::new(
+            None if self.attempts.overloaded_count > 0 => ApiError::new(
                 ErrorCode::TooManySearchRequests,
                 "This node has no usable read lease, and the lease holders are overloaded.",
             ),

@@ -7,16 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_types::{ApiError, AppliedPosition, ErrorCode, ShardId};
+use futures::FutureExt;
+use lockstep_types::{ApiError, ErrorCode, ShardId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::shard_round::{Round, ShardFailure, build_overload_error};
 use super::{RECHECK_INTERVAL, ReadCoordinator, build_failure_error};
-use crate::lease::Freshness;
-use crate::read::ReadGate;
 use crate::read::circuit_breaker::OPEN_TIMEOUT;
-use crate::read::forwarding::{Attempts, ForwardTerms, Forwarder, MAX_FORWARD_DURATION};
+use crate::read::forwarding::{
+    Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION,
+};
 use crate::read::forwarding::{Requirement, ShardTerms};
-use crate::read::long_reads::{Decline, OlderVersion};
+use crate::read::long_reads::{Decline, OlderVersion, ReadReply};
+use crate::read::shard_batches::{ShardBatch, answer_batch};
+use crate::read::shard_limits::CallPermit;
 use crate::replica::count_tasks;
 
 /// How long a member waits for the version before it offers a fresh older one. Starting again costs
@@ -27,51 +31,35 @@ const LONG_VERSION_WAIT: Duration = Duration::from_millis(100);
 /// How long a fresh read waits for a shard whose members are all behind, beyond `minTaskTimeoutMs`.
 const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
 
-/// The version at which a read runs on all of its shards.
-#[derive(Clone, Copy, Debug)]
-pub struct ReadVersion {
-    pub position: AppliedPosition,
-    pub freshness: Freshness,
-    /// Whether the client accepts `stale: true`.
-    pub allows_stale: bool,
-}
-
-#[derive(Debug)]
-pub enum ShardFailure {
-    /// The read has to start again at this version.
-    Behind(OlderVersion),
-    Refused(ApiError),
-}
-
 impl ReadCoordinator {
     /// Sends `request` to a member of `shard`, and to another if that one is slow or declines.
-    pub async fn call_shard(
+    pub(super) async fn call_shard(
         &self,
-        gate: &ReadGate<'_>,
-        version: ReadVersion,
-        shard: ShardId,
+        round: &Round,
+        (shard, forwarder): (ShardId, &Forwarder),
         request: Bytes,
+        permit: CallPermit,
     ) -> Result<Bytes, ShardFailure> {
-        let required_count = gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
-        let terms = ShardTerms {
-            shard,
-            position: version.position,
-            min_task_count: required_count.max(gate.min_task_count),
-            is_stale: version.freshness.stale,
-        };
+        let &Round { version, tenant, min_task_count, started_at, .. } = round;
+        let (position, is_stale) = (version.position, version.freshness.stale);
+        let terms = ShardTerms { shard, position, tenant, min_task_count, is_stale };
         let is_usable =
             |offer: &&OlderVersion| count_tasks(Some(offer.position)) >= terms.min_task_count;
         let allows_stale = version.allows_stale && !self.context.config.refuses_stale_reads;
         let forward_terms = ForwardTerms { requirement: Requirement::Shard(terms), min_task: None };
-        let forwarder = self.get_shard_forwarder(shard);
-        let mut attempts = Attempts::new(&forwarder, request);
-        let started_at = Instant::now();
-        let lag_deadline = started_at + gate.get_remaining_timeout().max(MAX_LAG_WAIT);
+        let mut attempts = Attempts::new(forwarder, request);
+        attempts.send_at = round.send_at;
+        let task_deadline = round.min_task.map_or(started_at, |(_, deadline)| deadline);
+        let lag_deadline = task_deadline.max(started_at + MAX_LAG_WAIT);
         let mut round_started_at = started_at;
         let mut breaker_check_at = Some(started_at + OPEN_TIMEOUT);
         let mut members =
             Vec::from_iter(self.context.consensus.read_state(|it| it.list_shard_node_ids(shard)));
-        members.retain(|id| *id != self.context.consensus.get_view().node_id);
+        let own_id = self.context.consensus.get_view().node_id;
+        members.retain(|id| *id != own_id);
+        // One overloaded member does not make an overloaded shard.
+        let is_overloaded =
+            |attempts: &Attempts| attempts.overloaded_count > usize::from(members.len() > 1);
         loop {
             let offers = || attempts.older_versions.iter().filter(is_usable);
             if let Some(offer) = offers().find(|offer| !offer.freshness.stale) {
@@ -87,6 +75,9 @@ impl ReadCoordinator {
             if attempts.failed_targets.len() >= super::route::MAX_FAILURE_COUNT {
                 return Err(ShardFailure::Refused(build_failure_error(None)));
             }
+            attempts.postpone_hedge(now, || {
+                round.get_hedge_time(forwarder.get_min_latency(&members), now)
+            });
             if !attempts.start_due_attempt(&members, forward_terms) {
                 let is_any_behind = !attempts.older_versions.is_empty();
                 match stale_offer {
@@ -115,20 +106,42 @@ impl ReadCoordinator {
             }
             let wake_at = breaker_check_at.map_or(deadline, |time| time.min(deadline));
             if let Ok(Some(reply)) = timeout_at(wake_at, attempts.wait_for_event()).await {
+                permit.record_outcome(is_overloaded(&attempts));
                 return Ok(reply);
             }
         }
-        Err(ShardFailure::Refused(build_shard_error(gate, terms, &attempts)))
+        permit.record_outcome(attempts.overloaded_count > 0);
+        Err(ShardFailure::Refused(build_shard_error(round, terms, &attempts)))
     }
 
-    /// Each shard has its own turn order, hedge budget and avoided members.
-    fn get_shard_forwarder(&self, shard: ShardId) -> Arc<Forwarder> {
-        let create_forwarder = || Arc::new(self.forwarder.with_new_statistics());
+    /// Each shard has its own hedge budget and circuit breaker.
+    pub(super) fn get_shard_forwarder(&self, shard: ShardId) -> Arc<Forwarder> {
+        let create_forwarder = || Arc::new(self.forwarder.create_for_shard());
         self.shard_forwarders.lock().entry(shard).or_insert_with(create_forwarder).clone()
     }
 
+    pub(super) async fn handle_shard_batch(
+        self: Arc<Self>,
+        ShardBatch(reads): ShardBatch,
+    ) -> Vec<ReadReply> {
+        let start_execution = |ForwardedRead { request, terms }| {
+            let reads = self.clone();
+            let execution = async move {
+                reads
+                    .wait_for_shard_version(terms.get_shard_terms().ok_or(Decline::Unsuitable)?)
+                    .await?;
+                let handler = reads.handler.lock().clone().ok_or(Decline::Unsuitable)?;
+                handler(request, terms).await
+            };
+            execution.boxed()
+        };
+        let executions = reads.into_iter().map(start_execution).collect();
+        answer_batch(&self.long_reads, executions, || self.context.runtime.random.generate_u64())
+            .await
+    }
+
     /// Returns once this member has published the version of `terms`, or declines.
-    pub(super) async fn wait_for_shard_version(&self, terms: ShardTerms) -> Result<(), Decline> {
+    async fn wait_for_shard_version(&self, terms: ShardTerms) -> Result<(), Decline> {
         let task_uid = terms.position.task_uid;
         let find_offer = || {
             let position = self.state.get_position()?;
@@ -151,13 +164,11 @@ impl ReadCoordinator {
     }
 }
 
-fn build_shard_error(gate: &ReadGate, terms: ShardTerms, attempts: &Attempts) -> ApiError {
+fn build_shard_error(round: &Round, terms: ShardTerms, attempts: &Attempts) -> ApiError {
     let shard = terms.shard;
     let newest_task_uid = attempts.older_versions.iter().map(|it| it.position.task_uid).max();
-    let (code, cause) = match (newest_task_uid, gate.min_task) {
-        _ if attempts.is_any_overloaded => {
-            (ErrorCode::TooManySearchRequests, "its members are overloaded".to_owned())
-        }
+    let (code, cause) = match (newest_task_uid, round.min_task) {
+        _ if attempts.overloaded_count > 0 => return build_overload_error(shard),
         (Some(applied), Some((uid, _))) if applied < uid => (
             ErrorCode::MinTaskNotApplied,
             format!("it has not applied task {uid} (`minTaskUid`) within `minTaskTimeoutMs`"),
