@@ -191,6 +191,15 @@ impl Node {
         write::update_api_key(&self.context, change, authorizing_key).await
     }
 
+    /// Commits `change`, unless `authorizing_key` is deleted first.
+    pub async fn update_webhook(
+        &self,
+        change: lockstep_tasks::WebhookChange,
+        authorizing_key: Option<ApiKeyIdentity>,
+    ) -> Result<lockstep_tasks::Reply, ApiError> {
+        write::update_webhook(&self.context, change, authorizing_key).await
+    }
+
     /// The median of the voters' wall clocks.
     pub fn get_cluster_time(&self) -> TimestampMicros {
         self.context.replica.context.clock.get_median_time_micros()

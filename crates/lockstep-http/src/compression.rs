@@ -13,6 +13,7 @@ use lockstep_runtime::Priority;
 
 use crate::Api;
 use crate::response::{Response, build_error_response};
+use crate::task_stream::TaskStream;
 
 /// A larger body would block its worker for milliseconds.
 const MAX_FOREGROUND_BYTES: usize = 1 << 20;
@@ -84,7 +85,9 @@ pub(crate) async fn compress_response(
 ) -> Response {
     // Backup files are compressed already.
     let is_binary = |content_type: &HeaderValue| content_type == "application/octet-stream";
-    if encoding == Encoding::Identity || response.headers().get(CONTENT_TYPE).is_none_or(is_binary)
+    if encoding == Encoding::Identity
+        || response.extensions().get::<TaskStream>().is_some()
+        || response.headers().get(CONTENT_TYPE).is_none_or(is_binary)
     {
         return response;
     }

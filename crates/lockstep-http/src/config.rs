@@ -1,9 +1,11 @@
 //! Configuration and limits of the HTTP server.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use lockstep_types::MemoryBudget;
+use serde::{Deserialize, Serialize};
 
 /// Limit of the request line and headers.
 pub const MAX_HEADER_BYTES: usize = 128 << 10;
@@ -36,6 +38,14 @@ pub struct TlsFiles {
     pub private_key: PathBuf,
 }
 
+/// The URL and the headers of a webhook. Does not implement `Debug`, because they can hold secrets.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WebhookTarget {
+    /// As the client wrote it.
+    pub url: String,
+    pub headers: BTreeMap<String, String>,
+}
+
 /// Does not implement `Debug`, so that the master key cannot reach a log.
 #[derive(Clone)]
 pub struct HttpConfig {
@@ -59,6 +69,10 @@ pub struct HttpConfig {
     pub idle_timeout: Duration,
     /// A search that executes this long is logged as slow.
     pub slow_search_threshold: Duration,
+    /// The networks that webhooks may reach beside global addresses.
+    pub allowed_ip_networks: Vec<ipnet::IpNet>,
+    /// The webhook that this node defines while it leads.
+    pub task_webhook: Option<WebhookTarget>,
 }
 
 impl Default for HttpConfig {
@@ -80,6 +94,8 @@ impl Default for HttpConfig {
             // Longer than the idle timeouts of common load balancers and connection pools.
             idle_timeout: Duration::from_secs(120),
             slow_search_threshold: Duration::from_millis(20),
+            allowed_ip_networks: Vec::new(),
+            task_webhook: None,
         }
     }
 }

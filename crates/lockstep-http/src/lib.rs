@@ -5,6 +5,7 @@
 
 mod admission;
 mod auth;
+mod barrier;
 mod changes;
 mod client_socket;
 mod compression;
@@ -22,7 +23,10 @@ mod response;
 mod routes;
 mod search_log;
 mod server;
+mod task_object;
+mod task_stream;
 mod timestamp;
+mod webhooks;
 mod write;
 mod write_connection;
 
@@ -35,9 +39,10 @@ use lockstep_index::Engine;
 use lockstep_search::ResultCache;
 use tokio::runtime::Handle;
 
-pub use config::{HttpConfig, TlsFiles};
+pub use config::{HttpConfig, TlsFiles, WebhookTarget};
 pub use executor::Executor;
 pub use server::{Server, TlsAcceptor};
+pub use webhooks::parse_networks;
 
 /// The state that all requests share.
 pub struct Api {
@@ -55,6 +60,7 @@ pub struct Api {
     metrics: metrics::Metrics,
     search_log: search_log::SearchLog,
     result_cache: ResultCache,
+    task_stream_permits: Arc<tokio::sync::Semaphore>,
     is_shutting_down: AtomicBool,
 }
 
@@ -80,6 +86,7 @@ impl Api {
             metrics: metrics::Metrics::new(),
             search_log: search_log::SearchLog::new(config.slow_search_threshold),
             result_cache: ResultCache::new(&config.memory_budget, config.result_cache_bytes),
+            task_stream_permits: tokio::sync::Semaphore::new(task_stream::MAX_STREAM_COUNT).into(),
             is_shutting_down: AtomicBool::new(false),
             config,
             node,
@@ -89,6 +96,7 @@ impl Api {
         dispatch::register_forwarded_read_handler(&api);
         changes::register_change_service(&api);
         read::register_sampler(&api);
+        webhooks::start_dispatcher(api.clone())?;
         Ok(api)
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     pub shard_round_durations: Histogram,
     pub shard_call_waits: Histogram,
     pub shard_call_durations: Histogram,
+    pub webhook_requests: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl Metrics {
@@ -42,6 +43,7 @@ impl Metrics {
             shard_round_durations: Histogram::new(DURATION_BUCKET_SECONDS),
             shard_call_waits: Histogram::new(DURATION_BUCKET_SECONDS),
             shard_call_durations: Histogram::new(DURATION_BUCKET_SECONDS),
+            webhook_requests: Family::default(),
         }
     }
 

@@ -99,7 +99,8 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         | ErrorCode::DocumentNotFound
         | ErrorCode::IndexNotFound
         | ErrorCode::TaskFileNotFound
-        | ErrorCode::TaskNotFound => (StatusCode::NOT_FOUND, INVALID_REQUEST),
+        | ErrorCode::TaskNotFound
+        | ErrorCode::WebhookNotFound => (StatusCode::NOT_FOUND, INVALID_REQUEST),
         ErrorCode::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, INVALID_REQUEST),
         ErrorCode::ApiKeyAlreadyExists | ErrorCode::IndexAlreadyExists => {
             (StatusCode::CONFLICT, INVALID_REQUEST)

@@ -70,6 +70,11 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         authorizing_key: Option<ApiKeyIdentity>,
     },
+    UpdateWebhook {
+        change: Box<crate::WebhookChange>,
+        /// As in [`RegisterTask`].
+        authorizing_key: Option<ApiKeyIdentity>,
+    },
     UpdateBackups(UpdateBackups),
     /// Enables the log entries, settings and indexing behavior of `version`, which every member
     /// supports. Has no effect if the cluster version is already as high.
@@ -240,4 +245,6 @@ pub enum Reply {
     /// This entry registered nothing; the write can be retried with a new payload id.
     PayloadFenced,
     Rejected(ApiError),
+    /// The entry replaces a revision that is no longer current, and changed nothing.
+    Conflict,
 }

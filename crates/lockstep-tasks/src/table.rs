@@ -42,6 +42,15 @@ impl RecordKey for u64 {
     }
 }
 
+impl RecordKey for u128 {
+    fn encode_key(&self, output: &mut Vec<u8>) {
+        output.extend(self.to_be_bytes());
+    }
+    fn decode_key(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().map(Self::from_be_bytes)
+    }
+}
+
 impl RecordKey for String {
     fn encode_key(&self, output: &mut Vec<u8>) {
         output.extend(self.as_bytes());

@@ -54,6 +54,9 @@ pub enum ErrorCode {
     ImmutableApiKeyUpdatedAt,
     ImmutableIndexCreatedAt,
     ImmutableIndexUpdatedAt,
+    ImmutableWebhook,
+    ImmutableWebhookIsEditable,
+    ImmutableWebhookUuid,
     IndexAlreadyExists,
     IndexNotFound,
     IndexPrimaryKeyAlreadyExists,
@@ -178,6 +181,10 @@ pub enum ErrorCode {
     InvalidTaskStatuses,
     InvalidTaskTypes,
     InvalidTaskUids,
+    InvalidWebhookHeaders,
+    InvalidWebhookUrl,
+    InvalidWebhookUuid,
+    InvalidWebhooks,
     MalformedPayload,
     MaxDeletedFractionExceeded,
     MinTaskNotApplied,
@@ -207,6 +214,7 @@ pub enum ErrorCode {
     TooManyRequests,
     TooManySearchRequests,
     UnsupportedMediaType,
+    WebhookNotFound,
     WriteOutcomeUnknown,
 }
 

@@ -1,8 +1,8 @@
-//! Writes that register no task: API key changes and `FailTask`.
+//! Writes that register no task: changes of API keys and webhooks, and `FailTask`.
 
 use std::sync::Arc;
 
-use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, Command, Reply};
+use lockstep_tasks::{ApiKey, ApiKeyChange, ApiKeyIdentity, Command, Reply, WebhookChange};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -120,6 +120,15 @@ pub(crate) async fn update_api_key(
         Reply::ApiKey(key) => Some(*key),
         _ => None,
     })
+}
+
+pub(crate) async fn update_webhook(
+    node: &Arc<NodeContext>,
+    change: WebhookChange,
+    authorizing_key: Option<ApiKeyIdentity>,
+) -> Result<Reply, ApiError> {
+    let request = SubmitCommand(Command::UpdateWebhook { change: change.into(), authorizing_key });
+    Ok(node.leader_calls.call_leader(node, request, node.config.write_timeout).await?.reply)
 }
 
 pub(crate) async fn fail_task(

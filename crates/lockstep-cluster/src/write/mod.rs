@@ -32,7 +32,7 @@ mod submitter;
 
 use std::sync::Arc;
 
-pub(crate) use commands::{fail_task, update_api_key};
+pub(crate) use commands::{fail_task, update_api_key, update_webhook};
 pub(crate) use messages::ClientKey;
 pub use registrar::MAX_UNLISTED_WRITE_COUNT;
 use registrar::Registrar;

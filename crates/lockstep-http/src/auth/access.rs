@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_index::Version;
 use lockstep_search::{ExcludedAttributes, PriceAccess, PriceLists, Restrictions};
-use lockstep_tasks::{ApiKeyIdentity, matches_index_pattern};
+use lockstep_tasks::{ApiKeyIdentity, TaskFilter, matches_index_pattern};
 use lockstep_types::{ErrorCode, TimestampMicros};
 
 use super::Action;
@@ -60,6 +60,12 @@ impl Access {
     /// Returns the key's index patterns, or `None` if it covers all indexes.
     pub(crate) fn get_index_scope(&self) -> Option<&[String]> {
         self.get_key()?.index_scope.as_deref()
+    }
+
+    /// Returns the filter of the tasks that the key may see.
+    pub(crate) fn build_task_filter(&self) -> TaskFilter {
+        let authorized_index_patterns = self.get_index_scope().map(<[_]>::to_vec);
+        TaskFilter { authorized_index_patterns, ..TaskFilter::default() }
     }
 
     pub(crate) fn allows_action(&self, action: Action) -> bool {

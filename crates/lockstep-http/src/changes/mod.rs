@@ -24,6 +24,7 @@ pub(crate) use self::replicas::register_change_service;
 use self::replicas::{ChangeQuery, Refusal, gather_changes};
 use crate::Api;
 use crate::auth::Access;
+use crate::barrier::is_connected_to_majority;
 use crate::read::parse_read_mode;
 use crate::request::Request;
 use crate::request::body::JSON_CONTENT_TYPE;
@@ -35,7 +36,7 @@ const DEFAULT_LIMIT: usize = 10_000;
 /// A larger `limit` gets pages of this size.
 const MAX_LIMIT: usize = 100_000;
 const MAX_WAIT_MS: u64 = 60_000;
-/// How often a waiting request checks for a shutdown, and that the cluster has a leader.
+/// How often a waiting request checks for a shutdown, and that its node is not cut off.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, JsonSchema)]
@@ -128,7 +129,7 @@ fn resolve_start(start: Start, state: &TaskState) -> Option<Cursor> {
             return Some(cursor).filter(|it| is_finished && it.recovery_hash == recovery_hash);
         }
         Start::FirstTask => 0,
-        Start::Now => finished.map_or(0, |position| position.task_uid + 1),
+        Start::Now => state.next_unfinished_task_uid(),
         Start::AfterTask(uid) => {
             let is_lost = state.list_lost_task_uids().any(|uids| uids.contains(&uid));
             // Task 0 of an empty cluster is about to exist.
@@ -190,6 +191,7 @@ pub(crate) async fn get_changes(api: &Api, request: &mut Request, access: &Acces
     let refuse = |refusal| build_refusal_error(refusal, is_current);
     let cursor = api.node.read_state(|state| resolve_start(start, state));
     let mut cursor = cursor.ok_or_else(|| refuse(Refusal::OtherHistory))?;
+    let mut is_stale = !is_current;
     let (changes, has_more) = loop {
         let finished = api.node.read_state(TaskState::last_finished_position);
         let (mut changes, mut has_more) = (Vec::new(), false);
@@ -202,14 +204,13 @@ pub(crate) async fn get_changes(api: &Api, request: &mut Request, access: &Acces
             (changes, has_more) = (page.changes, page.end.task_uid <= end.task_uid);
         }
         let now = Instant::now();
-        // A consumer should not keep waiting on a node that is cut off.
-        let has_no_leader = || api.node.consensus().get_view().leader_id.is_none();
         if !changes.is_empty() || now >= deadline || api.is_shutting_down() {
             break (changes, has_more);
         } else if !has_more {
             let recheck_time = deadline.min(now + RECHECK_INTERVAL);
             wait_for_finished_batch(api, finished.map(|it| it.task_uid), recheck_time).await;
-            if Instant::now() >= recheck_time && has_no_leader() {
+            if Instant::now() >= now + RECHECK_INTERVAL && !is_connected_to_majority(api).await {
+                is_stale = true;
                 break (changes, has_more);
             }
         }
@@ -221,6 +222,6 @@ pub(crate) async fn get_changes(api: &Api, request: &mut Request, access: &Acces
     let json = serialize_json(&ChangePageObject { results, next: cursor.encode(), has_more });
     let mut response =
         build_response(JSON_CONTENT_TYPE, api.search_admission.admit_response(json)?);
-    set_stale_header(&mut response, !is_current);
+    set_stale_header(&mut response, is_stale);
     Ok(response)
 }

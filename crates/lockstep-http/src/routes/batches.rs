@@ -8,12 +8,14 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::task_filter::{build_access_filter, parse_page_request, parse_task_filter};
-use super::tasks::{parse_path_uid, render_details, render_page, respond_after_barrier};
+use super::task_filter::{parse_page_request, parse_task_filter};
+use super::tasks::{parse_path_uid, render_page};
 use crate::Api;
 use crate::auth::Access;
+use crate::barrier::respond_after_barrier;
 use crate::request::Request;
 use crate::response::{ApiResult, api_error};
+use crate::task_object::render_details;
 use crate::timestamp::{DateTimeText, format_duration, format_timestamp};
 
 /// Sums the counts in the tasks' details. For any other field, the last task's value wins.
@@ -93,7 +95,7 @@ fn render_batch(api: &Api, uid: BatchUid, access_filter: &TaskFilter) -> Option<
 pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let filter = parse_task_filter(&request.query, access)?;
     let page_request = parse_page_request(&request.query)?;
-    let access_filter = build_access_filter(access);
+    let access_filter = access.build_task_filter();
     let render_listing = || {
         let Page { results, total, next } =
             api.node.read_state(|state| state.list_batches(&filter, page_request)).into_page();
@@ -109,7 +111,7 @@ pub(super) async fn list_batches(api: &Api, request: &mut Request, access: &Acce
 pub(super) async fn get_batch(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
     let uid = parse_path_uid(request, ErrorCode::InvalidBatchUids)?;
     respond_after_barrier(api, || {
-        render_batch(api, uid, &build_access_filter(access))
+        render_batch(api, uid, &access.build_task_filter())
             .ok_or_else(|| api_error!(ErrorCode::BatchNotFound, "Batch `{uid}` not found."))
     })
     .await

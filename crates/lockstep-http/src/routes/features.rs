@@ -13,7 +13,7 @@ pub(super) const EXPERIMENTAL_FEATURES: &str = r#"{
   "metrics": true, "logsRoute": false, "editDocumentsByFunction": false, "containsFilter": true,
   "dynamicSearchRules": false, "network": true, "getTaskDocumentsRoute": true,
   "taskQueueCompactionRoute": false, "compositeEmbedders": false, "chatCompletions": false,
-  "multimodal": false, "foreignKeys": false
+  "multimodal": false, "foreignKeys": false, "tasksStreamingRoute": true
 }"#;
 
 pub(super) const EMPTY_NETWORK: &str = r#"{"self":null,"leader":null,"remotes":{},"shards":{}}"#;

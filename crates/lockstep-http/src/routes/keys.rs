@@ -12,12 +12,12 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use uuid::Uuid;
 
-use super::tasks::{read_after_barrier, respond_after_barrier};
 use crate::Api;
 use crate::auth::{
     Access, Action, derive_key_value, grants_index_action, is_valid_action_pattern,
     select_derivation_key,
 };
+use crate::barrier::{read_after_barrier, respond_after_barrier};
 use crate::config::MAX_KEY_BODY_BYTES;
 use crate::parameters::{Pagination, validate_index_uid};
 use crate::request::Request;

@@ -27,6 +27,7 @@ pub(super) async fn get_metrics(api: &Api, _: &mut Request, _: &Access) -> ApiRe
     register_repair_metrics(&mut registry, &status.repair);
     register_handover_metrics(&mut registry, api);
     register_task_metrics(&mut registry, api, &status);
+    register_webhook_metrics(&mut registry, api);
     register_index_metrics(&mut registry, api);
     register_search_metrics(&mut registry, api);
     let mut text = String::new();
@@ -210,6 +211,21 @@ fn register_task_metrics(registry: &mut Registry, api: &Api, status: &NodeStatus
             ConstGauge::new(uid.map_or(-1, |uid| uid as i64)),
         );
     }
+}
+
+fn register_webhook_metrics(registry: &mut Registry, api: &Api) {
+    let backlogs = Family::<[(&'static str, String); 1], Gauge<u64, AtomicU64>>::default();
+    api.node.read_state(|state| {
+        for webhook in state.webhooks() {
+            let first_uid = state.get_first_undelivered_uid(webhook);
+            let labels = [("webhook", uuid::Uuid::from_u128(webhook.id).to_string())];
+            let task_count = state.next_unfinished_task_uid().saturating_sub(first_uid);
+            backlogs.get_or_create(&labels).set(task_count);
+        }
+    });
+    registry.register("webhook_backlog_tasks", "Finished tasks that are not delivered", backlogs);
+    let requests = api.metrics.webhook_requests.clone();
+    registry.register("webhook_requests", "Requests that this node sent as the leader", requests);
 }
 
 fn register_search_metrics(registry: &mut Registry, api: &Api) {

@@ -39,6 +39,7 @@ use crate::parameters::{Page, Pagination};
 use crate::request::Handler::{self, Constant, Read, Unsupported};
 use crate::request::{Request, Route};
 use crate::response::{ApiResult, respond_ok};
+use crate::task_object::TaskObject;
 
 /// Wraps an `async fn(&Api, &mut Request, &Access)` as a [`Handler`].
 macro_rules! call {
@@ -63,6 +64,7 @@ fn build_route_table() -> Vec<Route> {
     add_settings_routes(&mut table);
     add_task_routes(&mut table);
     add_key_routes(&mut table);
+    add_webhook_routes(&mut table);
     add_cluster_routes(&mut table);
     add_unsupported_routes(&mut table);
     table.0
@@ -191,12 +193,16 @@ fn add_task_routes(table: &mut RouteTable) {
     use task_filter::{FILTER_PARAMETERS, PAGE_PARAMETERS};
     table.add("GET /tasks", TasksGet, call!(tasks::list_tasks))
         .with_summary("List tasks")
+        .with_query(&[tasks::SHOW_KEY_PARAMETER])
         .with_query(PAGE_PARAMETERS)
         .with_query(FILTER_PARAMETERS)
-        .with_response::<tasks::UidPage<tasks::TaskObject>>();
+        .with_response::<tasks::UidPage<TaskObject>>();
+    table.add("GET /tasks/stream", TasksGet, call!(crate::task_stream::open_task_stream))
+        .with_summary("Follow the status changes of tasks, as server-sent events or NDJSON");
     table.add("GET /tasks/{taskUid}", TasksGet, call!(tasks::get_task))
         .with_summary("Get a task")
-        .with_response::<tasks::TaskObject>();
+        .with_query(&[tasks::SHOW_KEY_PARAMETER])
+        .with_response::<TaskObject>();
     table.add("GET /tasks/{taskUid}/documents", TasksGet, call!(tasks::get_task_documents))
         .with_summary("Get the documents of an unfinished task; also requires `documents.get`");
     table.add("POST /tasks/cancel", TasksCancel, call!(tasks::cancel_tasks))
@@ -237,6 +243,29 @@ fn add_key_routes(table: &mut RouteTable) {
         .with_response::<keys::KeyObject>();
     table.add("DELETE /keys/{uidOrKey}", KeysDelete, call!(keys::delete_key))
         .with_summary("Revoke an API key and its tenant tokens")
+        .with_status(StatusCode::NO_CONTENT);
+}
+
+#[rustfmt::skip]
+fn add_webhook_routes(table: &mut RouteTable) {
+    use crate::webhooks::routes::*;
+    table.add("GET /webhooks", WebhooksGet, call!(list_webhooks))
+        .with_summary("List webhooks")
+        .with_response::<WebhookList>();
+    table.add("GET /webhooks/{uuid}", WebhooksGet, call!(get_webhook))
+        .with_summary("Get a webhook")
+        .with_response::<WebhookObject>();
+    table.add("POST /webhooks", WebhooksCreate, call!(create_webhook))
+        .with_summary("Create a webhook, which is sent every task that finishes afterward")
+        .with_status(StatusCode::CREATED)
+        .with_body::<WebhookPatch>()
+        .with_response::<WebhookObject>();
+    table.add("PATCH /webhooks/{uuid}", WebhooksUpdate, call!(update_webhook))
+        .with_summary("Change the URL of a webhook, or some of its headers")
+        .with_body::<WebhookPatch>()
+        .with_response::<WebhookObject>();
+    table.add("DELETE /webhooks/{uuid}", WebhooksDelete, call!(delete_webhook))
+        .with_summary("Delete a webhook")
         .with_status(StatusCode::NO_CONTENT);
 }
 
@@ -333,13 +362,8 @@ fn add_unsupported_routes(table: &mut RouteTable) {
     table.add("PATCH /network", NetworkUpdate, call!(update_network))
         .with_summary("Accept only a patch that keeps the network empty")
         .with_json_body::<JsonObject>();
-    table.add("GET /webhooks", WebhooksGet, Constant(r#"{"results":[]}"#))
-        .with_summary("Get the empty list of webhooks");
     for (route, action, feature) in [
-        ("POST /webhooks", WebhooksCreate, "webhooks"),
-        ("GET /webhooks/{uuid}", WebhooksGet, "webhooks"),
-        ("PATCH /webhooks/{uuid}", WebhooksUpdate, "webhooks"),
-        ("DELETE /webhooks/{uuid}", WebhooksDelete, "webhooks"),
+        ("GET /batches/stream", TasksGet, "batch streams (use `/tasks/stream`)"),
         ("POST /dumps", DumpsCreate, "dumps (use `lockstep backup`)"),
         ("POST /snapshots", SnapshotsCreate, "snapshots (use `lockstep backup`)"),
         ("POST /render-template", ExperimentalGet, "rendering the templates of embedders and chats"),
@@ -351,8 +375,6 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         ("PATCH /chats/{workspace}/settings", ExperimentalUpdate, "chats"),
         ("DELETE /chats/{workspace}/settings", ExperimentalUpdate, "chats"),
         ("POST /chats/{workspace}/chat/completions", Search, "chats"),
-        ("GET /tasks/stream", TasksGet, "task streams"),
-        ("GET /batches/stream", TasksGet, "batch streams"),
         ("POST /tasks/compact", TasksDelete, "manual compaction"),
         ("GET /mcp", ExperimentalGet, "the Model Context Protocol"),
         ("POST /mcp", ExperimentalGet, "the Model Context Protocol"),

@@ -113,12 +113,6 @@ fn parse_time_range(
     })
 }
 
-/// Returns the filter that matches every task that `access` may see.
-pub(super) fn build_access_filter(access: &Access) -> TaskFilter {
-    let authorized_index_patterns = access.get_index_scope().map(<[_]>::to_vec);
-    TaskFilter { authorized_index_patterns, ..TaskFilter::default() }
-}
-
 pub(super) fn parse_task_filter(query: &Query, access: &Access) -> ApiResult<TaskFilter> {
     let types = parse_set(query, "types", ErrorCode::InvalidTaskTypes, parse_type)?;
     Ok(TaskFilter {
@@ -151,6 +145,6 @@ pub(super) fn parse_task_filter(query: &Query, access: &Access) -> ApiResult<Tas
             ErrorCode::InvalidTaskAfterFinishedAt,
             ErrorCode::InvalidTaskBeforeFinishedAt,
         )?,
-        ..build_access_filter(access)
+        ..access.build_task_filter()
     })
 }

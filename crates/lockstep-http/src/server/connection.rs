@@ -5,8 +5,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use http_body_util::Full;
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::body::Frame;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -23,7 +26,10 @@ use crate::Api;
 use crate::config::MAX_HEADER_BYTES;
 use crate::connections::ConnectionEntry;
 use crate::dispatch::handle_request;
-use crate::response::{api_error, build_error_response};
+use crate::response::{Response, api_error, build_error_response};
+use crate::task_stream::TaskStream;
+
+type ResponseBody = Either<Full<Bytes>, UnsyncBoxBody<Bytes, Infallible>>;
 
 /// How long a connection above `max_connections` may take to send the request that is refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,6 +60,14 @@ impl Connection {
         if self.entry.is_some() { timeout } else { REFUSAL_TIMEOUT }
     }
 
+    fn attach_body(&self, mut response: Response) -> hyper::Response<ResponseBody> {
+        let Some(stream) = response.extensions_mut().remove::<TaskStream>() else {
+            return response.map(|body| Either::Left(Full::new(body)));
+        };
+        let create_frames = |guard| stream.into_chunks(self.api.clone(), guard).map_ok(Frame::data);
+        response.map(|guard| Either::Right(StreamBody::new(create_frames(guard)).boxed_unsync()))
+    }
+
     async fn serve_requests(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
         let config = &self.api.config;
         let mut stream =
@@ -71,7 +85,7 @@ impl Connection {
                     config.max_connections
                 )),
             };
-            Ok::<_, Infallible>(response.map(Full::new))
+            Ok::<_, Infallible>(self.attach_body(response))
         });
         let result = {
             let mut connection = pin!(

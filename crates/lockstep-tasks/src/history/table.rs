@@ -107,6 +107,13 @@ impl TaskTable {
         self.uids.contains(uid).then(|| self.create_reader().read_task(uid))
     }
 
+    pub fn iterate_tasks(&self, range: std::ops::Range<TaskUid>) -> impl Iterator<Item = Task> {
+        let find_uid = |uid| find_nearest_uid(&self.uids, uid, true);
+        let uids = std::iter::successors(find_uid(range.start), move |uid| find_uid(uid + 1));
+        let mut reader = self.create_reader();
+        uids.take_while(move |uid| *uid < range.end).map(move |uid| reader.read_task(uid))
+    }
+
     pub fn get_task_at_or_before(&self, uid: TaskUid) -> Option<Task> {
         self.get_task(self.find_uid_at_or_before(uid)?)
     }

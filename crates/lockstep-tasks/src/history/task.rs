@@ -93,6 +93,9 @@ pub struct Task {
     pub enqueued_at: TimestampMicros,
     pub started_at: Option<TimestampMicros>,
     pub finished_at: Option<TimestampMicros>,
+    /// The API key of the request. `None` for the master key, and below cluster version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_key_uid: Option<Box<str>>,
 }
 
 impl Task {

@@ -9,6 +9,7 @@ mod registration;
 mod retention;
 mod shard_recovery;
 mod splits;
+mod webhooks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -27,6 +28,8 @@ use self::registration::register_task;
 use self::retention::{set_voters, update_retention};
 pub use self::shard_recovery::RecoveredBatch;
 pub use self::splits::{FAULT_TOLERANT_MEMBER_COUNT, SHARDS_VERSION, SplitBlocker};
+use self::webhooks::update_webhook;
+pub use self::webhooks::{FLAG_WEBHOOK_ID, WEBHOOK_VERSION, Webhook, WebhookChange};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
 use crate::layout::Layout;
@@ -58,6 +61,7 @@ macro_rules! list_tables {
             (11, $($reference)+ $state.write_queue.closed_ids),
             (12, $($reference)+ $state.placements),
             (13, $($reference)+ $state.idempotency.aborted_tasks),
+            (16, $($reference)+ $state.webhooks),
         ];
         tables
     }};
@@ -113,6 +117,7 @@ pub struct TaskState {
     pub(crate) api_keys: Table<String, ApiKey>,
     /// The uid that each of the latest key revisions changed. Not stored.
     pub(crate) changed_api_key_uids: VecDeque<String>,
+    pub(crate) webhooks: Table<u128, Webhook>,
     pub(crate) write_queue: WriteQueue,
     /// By index uid.
     pub(crate) placements: Table<String, Placement>,
@@ -171,6 +176,9 @@ impl TaskState {
                 authorizing_key_uid,
                 authorizing_key,
             )),
+            Command::UpdateWebhook { change, authorizing_key } => {
+                update_webhook(self, *change, authorizing_key)
+            }
             Command::UpdateBackups(update) => {
                 self.header.backups.apply_update(update, &self.header.retention);
                 Ok(Reply::Applied)

@@ -33,6 +33,11 @@ impl TaskState {
         self.tasks.get_batch_tasks(batch)
     }
 
+    /// The tasks in `uids` that were neither deleted nor pruned, ascending.
+    pub fn iterate_tasks(&self, uids: std::ops::Range<TaskUid>) -> impl Iterator<Item = Task> {
+        self.tasks.iterate_tasks(uids)
+    }
+
     pub fn list_tasks(&self, filter: &TaskFilter, request: PageRequest) -> Page<Task> {
         self.tasks.list_tasks(filter, request)
     }
@@ -94,6 +99,16 @@ impl TaskState {
 
     pub fn next_unfinished_batch_uid(&self) -> BatchUid {
         self.header.last_finished_position.map_or(0, |position| position.batch_uid + 1)
+    }
+
+    /// Every earlier task is finished.
+    pub fn next_unfinished_task_uid(&self) -> TaskUid {
+        self.header.last_finished_position.map_or(0, |position| position.task_uid + 1)
+    }
+
+    /// Raises `uid` to the first task after the last disaster recovery.
+    pub fn skip_recovered_tasks(&self, uid: TaskUid) -> TaskUid {
+        self.header.skipped_task_uids.last().map_or(uid, |gap| gap.end.max(uid))
     }
 
     /// The uids of all `FailTask` entries that took effect, in log order.

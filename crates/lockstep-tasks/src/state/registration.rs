@@ -14,6 +14,8 @@ use crate::{
 
 /// The first cluster version in which every member records `Header::term_starts`.
 const TERM_START_VERSION: u32 = 3;
+/// The first cluster version in which every member records `Task::api_key_uid`.
+const API_KEY_UID_VERSION: u32 = 4;
 const MAX_TERM_START_COUNT: usize = 256;
 
 impl TaskState {
@@ -133,6 +135,8 @@ pub(super) fn register_task(
         enqueued_at,
         started_at: None,
         finished_at: None,
+        api_key_uid: (record.authorizing_key_uid.map(Into::into))
+            .filter(|_| state.cluster_version() >= API_KEY_UID_VERSION),
     };
     if let Some(patch) = details_patch {
         task.merge_details(&patch);

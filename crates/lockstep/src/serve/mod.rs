@@ -7,6 +7,7 @@ mod disk_trust;
 mod options;
 mod system_limits;
 mod tunables;
+mod webhooks;
 
 use std::net::TcpListener;
 use std::path::Path;

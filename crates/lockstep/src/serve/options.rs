@@ -14,6 +14,7 @@ use super::cluster_secret::ClusterSecretOptions;
 use super::config::NodeConfig;
 use super::system_limits::get_default_memory_budget_bytes;
 use super::tunables::Tunables;
+use super::webhooks::WebhookOptions;
 use crate::logging::LogOptions;
 use crate::secret::{MIN_SECRET_BYTES, MasterKeyOptions, PreviousMasterKeyOptions};
 
@@ -85,6 +86,8 @@ pub struct ServeOptions {
     /// PEM private key of the certificate
     #[arg(long, value_name = "FILE", requires = "tls_cert_file")]
     tls_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    webhooks: WebhookOptions,
     #[command(flatten)]
     pub(super) log: LogOptions,
     #[command(flatten)]
@@ -201,6 +204,7 @@ impl ServeOptions {
         };
         config.cluster.replica.refuses_stale_reads = self.stale_reads == StaleReads::Refuse;
         self.tunables.apply_to(&mut config);
+        self.webhooks.apply_to(&mut config.http)?;
         let version = &mut config.cluster.max_cluster_version;
         *version = lockstep_types::ENGINE_VERSION.min(*version);
         let budget_bytes =

@@ -54,12 +54,12 @@ async fn every_route_checks_its_credential() -> Result<()> {
         for method in operations.as_object().unwrap().keys() {
             for (client, index_uid, is_allowed, refusal_status) in cases {
                 let path = template.replace("{indexUid}", index_uid).replace(['{', '}'], "");
-                let response =
-                    client.send_json(method.to_uppercase().parse()?, &path, &json!({})).await?;
-                let refusal =
-                    Some(response.status).filter(|status| matches!(status, 401 | 403 | 500));
+                // The body of a stream never ends.
+                let request = client.build_request(method.to_uppercase().parse()?, &path);
+                let status = request.json(&json!({})).send().await?.status().as_u16();
+                let refusal = Some(status).filter(|status| matches!(status, 401 | 403 | 500));
                 let expected = Some(refusal_status).filter(|_| !is_public && !is_allowed);
-                assert_eq!(refusal, expected, "{method} {path}: {}", response.body);
+                assert_eq!(refusal, expected, "{method} {path}");
             }
         }
     }

@@ -31,9 +31,13 @@ mod price_rows;
 mod reads;
 mod result_cache;
 mod support;
+mod task_stream;
 mod tasks;
 mod tenant_tokens;
 mod transport;
 mod unsupported_requests;
 mod upgrades;
+#[path = "../faults/webhook_receiver.rs"]
+mod webhook_receiver;
+mod webhooks;
 mod write_order;

@@ -5,6 +5,7 @@ use lockstep_verify::{Client, Response};
 use serde_json::{Value, json};
 
 use crate::support::*;
+use crate::webhook_receiver::{ALLOW_LOOPBACK, Receiver};
 
 const DOCUMENT_URL: &str = "file:///openapi.json";
 
@@ -159,7 +160,7 @@ async fn call_settings_routes(client: &mut ValidatingClient) -> Result<()> {
 
 #[tokio::test]
 async fn schemas_match_requests_and_responses() -> Result<()> {
-    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    let (mut cluster, client) = start_cluster(1, &[ALLOW_LOOPBACK]).await?;
     load_parts(&client).await?;
     let mut client = ValidatingClient::connect(client).await?;
     let settings = json!({
@@ -192,6 +193,13 @@ async fn schemas_match_requests_and_responses() -> Result<()> {
     ] {
         client.call_route(route, key_uid, body).await?;
     }
+    let webhook =
+        json!({"url": Receiver::start("127.0.0.1").await?.url, "headers": {"x-shop": "7"}});
+    let uuid = client.post_all_fields("/webhooks", webhook).await?["uuid"].take();
+    let uuid = uuid.as_str().context("no `uuid`")?;
+    client.call_route("PATCH /webhooks/{uuid}", uuid, json!({"headers": {"x-shop": null}})).await?;
+    client.call_route("GET /webhooks/{uuid}", uuid, Value::Null).await?;
+    client.call_route("GET /tasks?showApiKeyUid=true", "", Value::Null).await?;
     let response = client.send_request("GET /tasks/{taskUid}", "999", Value::Null).await?;
     assert_error(&response, 404, "task_not_found");
 

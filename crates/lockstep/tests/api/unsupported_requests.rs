@@ -32,7 +32,6 @@ async fn a_write_with_a_precondition_changes_nothing() -> Result<()> {
 async fn routes_of_missing_features_name_them() -> Result<()> {
     let (_cluster, client) = start_cluster(1, &[]).await?;
     for (method, path) in [
-        (Method::GET, "/tasks/stream"),
         (Method::GET, "/batches/stream"),
         (Method::POST, "/tasks/compact"),
         (Method::POST, "/mcp"),

@@ -1,0 +1,60 @@
+//! Webhooks are delivered at least once across leader changes, and never from before a restore.
+
+use anyhow::Result;
+use lockstep_verify::{Cluster, Method, wait_until};
+use serde_json::json;
+
+use crate::catalog::*;
+use crate::create_options;
+use crate::disaster_recovery::run_on_data_directory;
+use crate::forked_history::add_parts;
+use crate::webhook_receiver::{ALLOW_LOOPBACK, Receiver};
+
+#[tokio::test]
+async fn receiver_gets_every_task_across_leader_kills() -> Result<()> {
+    let mut cluster =
+        Cluster::start(create_options().with_node_count(3).with_arguments(&[ALLOW_LOOPBACK]))
+            .await?;
+    let receiver = Receiver::start("127.0.0.1").await?;
+    receiver.register_webhook(&cluster.get_client(0), json!({})).await?;
+    // The leader dies with a request in progress, after a refused one, and after an acknowledged one.
+    for status in [0, 503, 204] {
+        let leader = cluster.wait_for_leader().await?;
+        receiver.set_response(status, "");
+        let request_count = receiver.list_requests().len();
+        add_parts(&cluster, leader, 0..20).await?;
+        receiver.wait_for_requests(request_count + 1).await?;
+        cluster.kill_node(leader);
+        receiver.set_response(204, "");
+        let client = cluster.get_client(cluster.list_other_nodes(&[leader])[0]);
+        let write =
+            async || client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await;
+        let last_uid = wait_until("a write succeeds", write).await?;
+        receiver.wait_for_task(last_uid, 204).await?;
+        assert_eq!(receiver.list_acknowledged_uids(), (0..=last_uid).collect());
+        cluster.verify_convergence().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn restored_copy_sends_only_its_own_tasks() -> Result<()> {
+    let mut cluster =
+        Cluster::start(create_options().with_node_count(1).with_arguments(&[ALLOW_LOOPBACK]))
+            .await?;
+    let (client, receiver) = (cluster.get_client(0), Receiver::start("127.0.0.1").await?);
+    receiver.set_response(500, "");
+    receiver.register_webhook(&client, json!({})).await?;
+    add_parts(&cluster, 0, 0..3).await?;
+    let backup_path = cluster.get_scratch_directory().join("backup").display().to_string();
+    cluster.run_command(&["backup", &backup_path, "--url", &client.url]).await?;
+    cluster.kill_node(0);
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(&cluster, 0, &["restore", &backup_path]).await?;
+    receiver.set_response(204, "");
+    cluster.verify_convergence().await?;
+    let uid = add_parts(&cluster, 0, 3..4).await?;
+    receiver.wait_for_task(uid, 204).await?;
+    assert_eq!(receiver.list_acknowledged_uids(), [uid].into());
+    Ok(())
+}
