@@ -31,11 +31,9 @@ async fn a_write_with_a_precondition_changes_nothing() -> Result<()> {
 #[tokio::test]
 async fn routes_of_missing_features_name_them() -> Result<()> {
     let (_cluster, client) = start_cluster(1, &[]).await?;
-    for (method, path) in [
-        (Method::GET, "/batches/stream"),
-        (Method::POST, "/tasks/compact"),
-        (Method::POST, "/mcp"),
-    ] {
+    for (method, path) in
+        [(Method::GET, "/batches/stream"), (Method::POST, "/tasks/compact"), (Method::POST, "/mcp")]
+    {
         let response = Response::receive(client.build_request(method, path)).await?;
         assert_error(&response, 400, "feature_not_supported");
     }
