@@ -47,6 +47,8 @@ pub struct RequestLoad {
     pub demand: usize,
     /// The threads that serve requests, and so occupy a core each.
     pub active_count: usize,
+    /// The threads in slow requests. Others replace them, so they run beyond the number of cores.
+    pub stalled_count: usize,
 }
 
 pub(crate) type JobId = u64;
@@ -112,8 +114,12 @@ impl<Thread: PartialEq> Allocation<Thread> {
         }
         let virtual_times = self.threads.iter().map(|entry| self.get_virtual_time(entry));
         self.min_virtual_time = virtual_times.reduce(f64::min).unwrap_or(self.min_virtual_time);
-        let share = self.get_guaranteed_cores();
-        self.credit_seconds = (self.credit_seconds + seconds * (share - holder_count))
+        let (core_count, stalled_count) = (self.core_count as f64, self.request_load.stalled_count);
+        let share = self.get_share() * core_count;
+        // The kernel divides the cores equally among these threads.
+        let thread_count = core_count.max(holder_count + 1.0) + stalled_count as f64;
+        let used_cores = holder_count * core_count / thread_count;
+        self.credit_seconds = (self.credit_seconds + seconds * (share - used_cores))
             .clamp(-share * DEBT_WINDOW_SECONDS, share.ceil() * MAX_CREDIT_SECONDS);
         let min_credit_seconds = if self.is_share_enforced { 0.0 } else { SLICE_SECONDS };
         self.is_share_enforced = self.credit_seconds > min_credit_seconds;
@@ -185,9 +191,15 @@ impl<Thread: PartialEq> Allocation<Thread> {
         self.core_count.saturating_sub(self.request_load.demand).max(guaranteed_count)
     }
 
-    fn get_guaranteed_cores(&self) -> f64 {
+    /// The holders that get the guaranteed share beside the threads of requests, of which one stays
+    /// active even on a single core.
+    pub fn get_guaranteed_cores(&self) -> f64 {
+        self.get_share() * (self.core_count.max(2) + self.request_load.stalled_count) as f64
+    }
+
+    fn get_share(&self) -> f64 {
         let shares = self.threads.iter().map(|entry| self.jobs[&entry.job_id].class.get_share());
-        shares.reduce(f64::max).unwrap_or(JobClass::Awaited.get_share()) * self.core_count as f64
+        shares.reduce(f64::max).unwrap_or(JobClass::Awaited.get_share())
     }
 
     fn count_running_threads(&self) -> usize {
@@ -227,13 +239,17 @@ mod tests {
     const STEP: Duration = Duration::from_micros(250);
     const STEP_COUNT: usize = 40_000;
 
+    fn create_load(demand: usize) -> RequestLoad {
+        RequestLoad { demand, ..RequestLoad::default() }
+    }
+
     /// Runs one job of each of `classes` with a thread for each core, all of which yield in every step.
     /// Returns the mean number of cores that each job has held, and calls `check_step` with the demand,
     /// the number of holders and the request limit.
     fn simulate_jobs(
         core_count: usize,
         classes: &[JobClass],
-        mut get_demand: impl FnMut() -> usize,
+        mut get_load: impl FnMut() -> RequestLoad,
         mut check_step: impl FnMut(usize, usize, usize),
     ) -> Vec<f64> {
         let mut now = Instant::now();
@@ -245,13 +261,13 @@ mod tests {
         }
         let (mut mean_counts, mut holders) = (vec![0.0; classes.len()], Vec::new());
         for _ in 0..STEP_COUNT {
-            let demand = get_demand();
+            let load = get_load();
             allocation.advance_time(now);
-            allocation.request_load.demand = demand;
+            allocation.request_load = load;
             holders.iter().for_each(|thread| _ = allocation.yield_core(thread));
             allocation.grant_cores(|_| ());
             holders = threads.clone().filter(|thread| allocation.is_holder(thread)).collect();
-            check_step(demand, holders.len(), allocation.get_request_limit());
+            check_step(load.demand, holders.len(), allocation.get_request_limit());
             for thread in &holders {
                 mean_counts[thread / core_count] += 1.0 / STEP_COUNT as f64;
             }
@@ -274,8 +290,8 @@ mod tests {
                 assert!((spare_count..=max_count).contains(&holder_count));
                 assert_eq!(request_limit, (core_count - holder_count).max(1));
             };
-            let get_demand = || random.random_range(min_demand..=core_count);
-            let mean_count = simulate_jobs(core_count, &[class], get_demand, check_step)[0];
+            let get_load = || create_load(random.random_range(min_demand..=core_count));
+            let mean_count = simulate_jobs(core_count, &[class], get_load, check_step)[0];
             assert!(mean_count > share * 0.98, "{mean_count} of {core_count} cores for {class:?}");
         }
     }
@@ -284,10 +300,33 @@ mod tests {
     fn saturating_requests_lose_only_the_guaranteed_share() {
         for core_count in [1, 2, 8, 12] {
             for class in [Deferrable, Awaited, Blocking] {
-                let mean_count =
-                    simulate_jobs(core_count, &[class], || core_count, |_, _, _| ())[0];
-                let ratio = mean_count / (class.get_share() * core_count as f64);
+                let ratio = measure_cpu_share(core_count, class, 0) / class.get_share();
                 assert!((0.98..1.02).contains(&ratio), "{ratio} on {core_count} cores, {class:?}");
+            }
+        }
+    }
+
+    /// Returns the fraction of the CPU time that a job gets beside saturating requests, of which
+    /// `stalled_count` are slow, from a kernel that treats all runnable threads alike.
+    fn measure_cpu_share(core_count: usize, class: JobClass, stalled_count: usize) -> f64 {
+        let load = RequestLoad { stalled_count, ..create_load(core_count + stalled_count) };
+        let mut share = 0.0;
+        let add_step = |_, holder_count: usize, request_limit: usize| {
+            let thread_count = holder_count + request_limit + stalled_count;
+            share += holder_count as f64 / thread_count as f64 / STEP_COUNT as f64;
+        };
+        simulate_jobs(core_count, &[class], || load, add_step);
+        share
+    }
+
+    /// By default a node runs two searches for each core, and at least four.
+    #[test]
+    fn a_job_keeps_its_share_beside_slow_searches() {
+        for (core_count, stalled_count) in [(1, 1), (1, 3), (2, 4), (2, 6), (8, 3), (8, 16)] {
+            for class in [Deferrable, Awaited] {
+                let ratio = measure_cpu_share(core_count, class, stalled_count) / class.get_share();
+                let case = format!("{stalled_count} searches on {core_count} cores, {class:?}");
+                assert!((0.95..1.05).contains(&ratio), "{ratio} of the share beside {case}");
             }
         }
     }
@@ -295,7 +334,12 @@ mod tests {
     #[test]
     fn jobs_divide_their_cores_by_their_shares() {
         for demand in [0, 5, 8] {
-            let counts = simulate_jobs(8, &[Deferrable, Awaited, Awaited], || demand, |_, _, _| ());
+            let counts = simulate_jobs(
+                8,
+                &[Deferrable, Awaited, Awaited],
+                || create_load(demand),
+                |_, _, _| (),
+            );
             let weight = Awaited.get_share() / Deferrable.get_share();
             for ratio in [counts[1] / counts[0] / weight, counts[1] / counts[2]] {
                 assert!((0.95..1.05).contains(&ratio), "{counts:?} at a demand of {demand}");

@@ -38,6 +38,7 @@ pub struct CoreScheduler {
     /// The fields of a `RequestLoad`.
     request_demand: AtomicUsize,
     active_request_threads: AtomicUsize,
+    stalled_request_threads: AtomicUsize,
     request_limit: AtomicUsize,
     has_job_threads: AtomicBool,
     release_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -50,6 +51,7 @@ impl CoreScheduler {
             allocation: Mutex::new(Allocation::new(core_count, Instant::now())),
             request_demand: AtomicUsize::new(0),
             active_request_threads: AtomicUsize::new(0),
+            stalled_request_threads: AtomicUsize::new(0),
             request_limit: AtomicUsize::new(core_count),
             has_job_threads: AtomicBool::new(false),
             release_handler: OnceLock::new(),
@@ -73,6 +75,11 @@ impl CoreScheduler {
         self.request_limit.load(SeqCst)
     }
 
+    /// The threads of jobs that may run however many requests wait.
+    pub fn get_guaranteed_cores(&self) -> f64 {
+        self.allocation.lock().get_guaranteed_cores()
+    }
+
     /// Whether any thread of a job holds a core or waits for one.
     pub fn has_job_threads(&self) -> bool {
         self.has_job_threads.load(SeqCst)
@@ -87,6 +94,7 @@ impl CoreScheduler {
     pub fn set_request_load(&self, load: RequestLoad) {
         self.request_demand.store(load.demand, SeqCst);
         self.active_request_threads.store(load.active_count, SeqCst);
+        self.stalled_request_threads.store(load.stalled_count, SeqCst);
     }
 
     /// The executor calls this after a change of the load, and every few milliseconds while it has a
@@ -152,7 +160,8 @@ impl CoreScheduler {
         self.has_job_threads.store(allocation.has_threads(), SeqCst);
         let demand = self.request_demand.load(SeqCst);
         let active_count = self.active_request_threads.load(SeqCst);
-        allocation.request_load = RequestLoad { demand, active_count };
+        let stalled_count = self.stalled_request_threads.load(SeqCst);
+        allocation.request_load = RequestLoad { demand, active_count, stalled_count };
         allocation.grant_cores(|thread| {
             if Some(thread) != calling_thread {
                 thread.0.placement.reserve_cpu();

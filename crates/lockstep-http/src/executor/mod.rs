@@ -147,6 +147,7 @@ impl Scheduler {
         self.cores.set_request_load(RequestLoad {
             demand: state.demand.get_core_count() + state.stalled_count,
             active_count: state.count_regular_workers(),
+            stalled_count: state.stalled_count,
         });
     }
 

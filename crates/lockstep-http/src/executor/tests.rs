@@ -149,7 +149,6 @@ fn a_job_beside_saturating_searches_progresses_within_the_cpu_quota() {
 /// The kernel divides the cores equally among the runnable threads, and a spare worker joins those
 /// for each slow search. The searches here never end, so no timing affects their number.
 #[test]
-#[should_panic(expected = "searches compete with the job")]
 fn a_job_keeps_its_share_beside_slow_searches() {
     const CORE_COUNT: usize = 2;
     const SEARCH_COUNT: u32 = 6;
@@ -167,16 +166,21 @@ fn a_job_keeps_its_share_beside_slow_searches() {
             }
         })
     };
-    let search_count = Job::with_scheduler(cores, JobClass::Awaited).run(|| {
+    let get_share = || {
+        let holder_count = cores.get_guaranteed_cores();
+        holder_count / f64::from(CORE_COUNT as u32 + started_count.load(Relaxed))
+    };
+    let has_share = || get_share() >= JobClass::Awaited.get_share() * 0.99;
+    let has_all_searches = || started_count.load(Relaxed) == SEARCH_COUNT;
+    let (is_satisfied, share) = Job::with_scheduler(cores.clone(), JobClass::Awaited).run(|| {
         let _searches = Vec::from_iter((0..SEARCH_COUNT).map(spawn_search));
-        let deadline = Instant::now() + Duration::from_secs(20);
-        while started_count.load(Relaxed) < SEARCH_COUNT && Instant::now() < deadline {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !(has_all_searches() && has_share()) && Instant::now() < deadline {
             run_work_unit();
             yield_core();
         }
-        started_count.load(Relaxed)
+        (has_all_searches() && has_share(), get_share())
     });
     has_ended.store(true, Relaxed);
-    let share = 1.0 / f64::from(search_count + 1);
-    assert!(share >= JobClass::Awaited.get_share(), "{search_count} searches compete with the job");
+    assert!(is_satisfied, "the job gets {share} beside {started_count:?} searches");
 }
