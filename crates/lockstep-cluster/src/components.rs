@@ -172,5 +172,6 @@ impl ReplicaComponents {
         self.background_tasks.stop_tasks().await;
         self.reads.clear_read_handler();
         self.applier.clear_attempts().await;
+        self.preparer.record_shutdown().await;
     }
 }

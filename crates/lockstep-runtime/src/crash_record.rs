@@ -6,6 +6,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -23,11 +24,14 @@ pub struct CrashRecord<Counts> {
     counts: Mutex<Option<Counts>>,
     /// Opened by the first update. Its lock orders the writes.
     file: Mutex<Option<Arc<dyn DiskFile>>>,
+    /// Guarded by the lock of `file`.
+    is_closed: AtomicBool,
 }
 
 impl<Counts: Default + Serialize + DeserializeOwned> CrashRecord<Counts> {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        Self { disk, path, counts: Mutex::default(), file: Mutex::default() }
+        let (counts, file, is_closed) = Default::default();
+        Self { disk, path, counts, file, is_closed }
     }
 
     /// A change through the guard is stored only by the next [`Self::update_counts`].
@@ -43,13 +47,30 @@ impl<Counts: Default + Serialize + DeserializeOwned> CrashRecord<Counts> {
         let mut counts = self.lock_counts();
         let (result, content) = (update(&mut counts), encode_counts(&*counts));
         drop(counts);
+        if !self.is_closed.load(Relaxed) {
+            self.write_content(&mut file, &content);
+        }
+        result
+    }
+
+    /// Called before an orderly exit, which is no crash of the work that still runs. Stores the result
+    /// of `exclude_running`, and no later update.
+    pub fn close(&self, exclude_running: impl FnOnce(&Counts) -> Counts) {
+        let mut file = self.file.lock();
+        // Without an update, no work has begun.
+        if !self.is_closed.swap(true, Relaxed) && file.is_some() {
+            let content = encode_counts(&exclude_running(&self.lock_counts()));
+            self.write_content(&mut file, &content);
+        }
+    }
+
+    fn write_content(&self, file: &mut Option<Arc<dyn DiskFile>>, content: &[u8]) {
         let opened =
             file.take().map_or_else(|| self.disk.open_file(&self.path, OpenMode::OpenOrCreate), Ok);
-        match opened.and_then(|opened| opened.write_all_at(0, &content).map(|()| opened)) {
+        match opened.and_then(|opened| opened.write_all_at(0, content).map(|()| opened)) {
             Ok(opened) => *file = Some(opened),
             Err(error) => tracing::debug!(%error, path = ?self.path, "cannot store a crash count"),
         }
-        result
     }
 
     /// Makes the last update survive a power loss.
@@ -75,6 +96,18 @@ fn decode_counts<Counts: Serialize + DeserializeOwned>(content: &[u8]) -> Option
 mod tests {
     use super::*;
     use crate::system::SystemDisk;
+
+    #[test]
+    fn no_update_is_stored_after_closing() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("attempts");
+        let open_record = || CrashRecord::<u32>::new(Arc::new(SystemDisk), path.clone());
+        let record = open_record();
+        record.update_counts(|count| *count = 3);
+        record.close(|count| count - 1);
+        record.update_counts(|count| *count = 7);
+        assert_eq!(*open_record().lock_counts(), 2);
+    }
 
     #[test]
     fn the_last_counts_are_loaded_and_damaged_ones_are_absent() {

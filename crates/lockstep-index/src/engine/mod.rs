@@ -200,6 +200,11 @@ impl Engine {
         })
     }
 
+    /// Cancels the merges without waiting for them, so that the exit of the process counts as no crash.
+    pub fn shut_down(&self) {
+        self.components.merges.shut_down();
+    }
+
     /// Rebases the finished preparations onto the published version, as a background thread does.
     pub fn refresh_preparations(&self) -> Result<(), EngineError> {
         catch_failures(|| self.components.preparer.refresh_preparations(0))

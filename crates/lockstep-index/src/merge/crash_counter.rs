@@ -65,6 +65,12 @@ impl CrashCounter {
         self.record.sync_counts();
     }
 
+    /// The process is about to exit, which does not count against the running merges.
+    pub fn record_shutdown(&self) {
+        self.record
+            .close(|counts| Counts { attempt_count: counts.get_crash_count(), running_count: 0 });
+    }
+
     pub fn record_end(&self, is_installed: bool) {
         self.record.update_counts(|counts| {
             let crash_count = counts.get_crash_count().saturating_sub(is_installed.into());

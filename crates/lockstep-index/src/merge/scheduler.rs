@@ -95,6 +95,12 @@ impl MergeScheduler {
         self.is_stopping.store(true, Relaxed);
     }
 
+    /// Like [`Self::stop`], in a process that exits without waiting for the merges.
+    pub fn shut_down(&self) {
+        self.stop();
+        self.crashes.record_shutdown();
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.is_stopping.load(Relaxed)
     }

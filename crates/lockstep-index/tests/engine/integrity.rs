@@ -340,6 +340,26 @@ fn repeated_crashes_during_merges_split_the_next_one() {
 }
 
 #[test]
+fn a_shutdown_during_a_merge_counts_as_no_crash() {
+    let engine = create_engine(StorageLimits::default());
+    (0..4).for_each(|part| drop(engine.apply_task(create_documents(part * 100..part * 100 + 100))));
+    let path = engine.directory.path().join("merge-attempts");
+    let read_attempt_count = || {
+        let disk = std::sync::Arc::new(lockstep_runtime::system::SystemDisk);
+        *lockstep_runtime::CrashRecord::<u32>::new(disk, path.clone()).lock_counts()
+    };
+    let mut attempt_counts = Vec::new();
+    let end_process = || {
+        attempt_counts.push(read_attempt_count());
+        engine.engine.shut_down();
+        attempt_counts.push(read_attempt_count());
+        std::panic::resume_unwind(Box::new("exit"));
+    };
+    engine.engine.run_pending_merges(end_process).unwrap_err();
+    assert_eq!(attempt_counts, [1, 0]);
+}
+
+#[test]
 fn a_large_merge_waits_for_the_memory_budget() {
     let memory_budget = MemoryBudget::new(1 << 30);
     let engine = TestEngine::with_options(EngineOptions {

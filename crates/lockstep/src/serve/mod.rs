@@ -141,7 +141,8 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         tracing::error!(panic_message, "a background task panicked; exiting");
         std::process::exit(1)
     });
-    let api = Api::new(http, executor, node.clone(), engine, cluster_runtime.handle().clone())?;
+    let api =
+        Api::new(http, executor, node.clone(), engine.clone(), cluster_runtime.handle().clone())?;
     purge_thread_api.get_or_init(|| api.clone());
     cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));
@@ -159,6 +160,7 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         let _ = tokio::join!(handover, tokio::time::sleep(shutdown_delay));
     };
     let result = http_runtime.block_on(server.serve(api.clone(), shutdown, drain_timeout));
+    engine.shut_down();
     cluster_runtime.block_on(node.shut_down());
     tracing::info!("node stopped");
     // Dropping a runtime would wait for its blocking jobs, such as a large batch.

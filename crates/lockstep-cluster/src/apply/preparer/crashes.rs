@@ -16,7 +16,7 @@ const MIN_BACKOFF_MICROS: u64 = 60_000_000;
 const MAX_DOUBLING_COUNT: u32 = 10;
 const MAX_RECORD_COUNT: usize = 64;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Record {
     /// Includes the attempt in progress.
     failure_count: u32,
@@ -97,6 +97,20 @@ impl CrashCounter {
                 }
             });
         }
+    }
+
+    /// The process is about to exit, which does not count against the attempts in progress. Blocks.
+    pub fn record_shutdown(&self) {
+        self.records.close(|records| {
+            let mut records = records.clone();
+            for record in records.values_mut().filter(|record| record.running_count > 0) {
+                record.failure_count -= 1;
+                let hashes = &mut record.operation_hashes;
+                hashes.truncate(hashes.len().saturating_sub(record.running_count as usize));
+            }
+            records.retain(|_, record| record.failure_count > 0);
+            records
+        });
     }
 
     fn update_record<T>(&self, hash: Digest, update: impl FnOnce(&mut Record) -> T) -> T {

@@ -106,6 +106,12 @@ impl Preparer {
         }
     }
 
+    pub async fn record_shutdown(&self) {
+        let crashes = self.crashes.clone();
+        let record = move || crashes.record_shutdown();
+        self.context.runtime.run_blocking(Priority::Foreground, record).await;
+    }
+
     /// Whether this replica has yet to publish the task `uid`.
     pub fn is_task_pending(&self, uid: TaskUid) -> bool {
         count_tasks(self.state.get_position()) <= uid
