@@ -4,76 +4,55 @@
 //! depends only on the dictionary and on the next `MAX_TOKEN_BYTES` bytes of the text.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use onpair::{Dictionary as _, DictionaryView};
 use parking_lot::Mutex;
 
-use super::token_matcher::{MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, truncate_window};
-use crate::parallel::yield_periodically;
+use super::token_matcher::{
+    Candidate, LANE_COUNT, MAX_CODE_BITS, MAX_TOKEN_BYTES, TokenMatcher, Window, get_window,
+};
+use crate::parallel::yield_core;
 use lockstep_codec::encoding::prefetch_line;
 use lockstep_codec::tokens::{decode_tokens, visit_codes};
 
-/// Texts that are compressed at a time, so that their cache misses overlap.
-const LANE_COUNT: usize = 8;
+/// The bytes that one lane of the matcher parses at a time. It is no multiple of a page, at which
+/// the lanes would compete for one set of the cache.
+const LANE_BYTES: usize = 2048 + 64;
 
 /// The part of a training sample in which the tokens are counted.
 const COUNTED_SAMPLE_BYTES: usize = 1 << 20;
 
-/// The bytes that a text shares with an older version of itself.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Overlap {
-    prefix_length: usize,
-    suffix_length: usize,
-    old_length: usize,
-}
-
-impl Overlap {
-    pub fn new(old_text: &[u8], text: &[u8]) -> Self {
-        let suffixes = [old_text, text].map(|text| text.as_rchunks().1.iter().rev());
-        let prefixes = [old_text, text].map(|text| text.as_chunks().0.iter());
-        Self {
-            prefix_length: count_equal_bytes(prefixes),
-            suffix_length: count_equal_bytes(suffixes),
-            old_length: old_text.len(),
-        }
+/// By the length of a token minus one.
+static LENGTH_MASKS: [u128; MAX_TOKEN_BYTES] = {
+    let (mut masks, mut index) = ([0; MAX_TOKEN_BYTES], 0);
+    while index < MAX_TOKEN_BYTES {
+        masks[index] = u128::MAX >> (8 * (MAX_TOKEN_BYTES - 1 - index));
+        index += 1;
     }
-}
+    masks
+};
 
-/// A text to compress. The codes that a change cannot affect are taken from `old_codes`, the
-/// compressed form of an older version.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Text<'a> {
-    pub bytes: &'a [u8],
-    pub old_codes: &'a [u8],
-    pub overlap: Overlap,
-}
-
-impl<'a> Text<'a> {
-    fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, ..Self::default() }
-    }
-}
-
-/// The state of one of the texts that are compressed at a time.
+/// Texts to compress together.
 #[derive(Default)]
-struct Lane<'a> {
-    text_index: Option<usize>,
-    remaining: &'a [u8],
-    codes: Vec<u16>,
-    suffix_length: usize,
-    /// Those from `old_index` on stand for the last `old_remaining` bytes of the old text.
-    old_codes: Vec<u16>,
-    old_index: usize,
-    old_remaining: usize,
+pub(super) struct TextBatch {
+    /// A window of zeros follows each text.
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl TextBatch {
+    pub fn push_text(&mut self, text: &[u8]) {
+        self.bytes.extend_from_slice(text);
+        self.ends.push(self.bytes.len());
+        self.bytes.extend_from_slice(&Window::default());
+    }
 }
 
 pub(crate) struct Dictionary {
     /// Padded to a fixed stride, so that a token's address needs no load. The last byte of a shorter
     /// token is its length, so that decoding reads one cache line for it.
     tokens: Vec<[u8; MAX_TOKEN_BYTES]>,
-    /// For compression.
     token_lengths: Vec<u8>,
     /// At least 8, so that the padding of a document cannot hold a code.
     code_bits: usize,
@@ -101,12 +80,12 @@ impl Dictionary {
     /// Puts the frequent tokens of `sample` first, so that they share cache lines and pages.
     fn sort_by_frequency(&self, sample: &[Vec<u8>]) -> Arc<Self> {
         let step = sample.iter().map(Vec::len).sum::<usize>() / COUNTED_SAMPLE_BYTES + 1;
-        let texts = Vec::from_iter(sample.iter().step_by(step).map(|text| Text::new(text)));
-        let (compressed, ranges) = self.compress_texts(&texts);
+        let mut texts = TextBatch::default();
+        sample.iter().step_by(step).for_each(|text| texts.push_text(text));
         let mut tokens = Vec::from_iter(self.iterate_tokens().map(|token| (0u32, token)));
-        for range in ranges {
-            self.visit_codes(&compressed[range], |code| tokens[usize::from(code)].0 += 1);
-        }
+        self.parse_texts(&texts, |codes| {
+            codes.iter().for_each(|&code| tokens[usize::from(code)].0 += 1)
+        });
         tokens.sort_by_key(|&(count, _)| std::cmp::Reverse(count));
         Self::open(&serialize_tokens(tokens.into_iter().map(|(_, token)| token)))
     }
@@ -148,118 +127,91 @@ impl Dictionary {
         self.tokens.iter().zip(&self.token_lengths).map(|(token, &length)| &token[..length.into()])
     }
 
-    fn get_matcher(&self) -> &TokenMatcher {
-        let tokens = self.tokens.iter().zip(&self.token_lengths);
-        let tokens = tokens.map(|(&token, &length)| {
-            (truncate_window(Window::from_le_bytes(token), length.into()), length.into())
-        });
-        self.matcher.get_or_init(|| TokenMatcher::new(tokens))
-    }
-
+    /// Whether `window` starts with the token of `candidate`.
     #[inline(always)]
-    fn get_token_length(&self, code: u16) -> usize {
-        self.token_lengths[usize::from(code)].into()
+    fn is_match(&self, candidate: Candidate, window: &Window) -> bool {
+        let token = u128::from_le_bytes(self.tokens[usize::from(candidate.get_code())]);
+        (token ^ u128::from_le_bytes(*window)) & LENGTH_MASKS[candidate.get_length() - 1] == 0
     }
 
-    /// Returns the code and the length of the token that starts each of `texts`.
-    #[inline(always)]
-    fn match_tokens<const COUNT: usize>(
-        &self,
-        matcher: &TokenMatcher,
-        texts: &[&[u8]; COUNT],
-    ) -> [(u16, usize); COUNT] {
-        let windows = std::array::from_fn(|lane| load_window(texts[lane]));
-        let candidates: [_; COUNT] = matcher.find_candidates(&windows);
-        std::array::from_fn(|lane| {
-            let (code, length) = (candidates[lane], self.get_token_length(candidates[lane]));
-            let token = Window::from_le_bytes(self.tokens[usize::from(code)]);
-            if truncate_window(token ^ windows[lane], length) == 0 && length <= texts[lane].len() {
-                (code, length)
-            } else {
-                (matcher.get_byte_code(windows[lane]), 1)
-            }
-        })
-    }
-
-    /// Makes `lane` work on `text`, from the first token that the change may affect.
-    fn start_lane<'a>(&self, lane: &mut Lane<'a>, text: Text<'a>) {
-        let Overlap { prefix_length, suffix_length, old_length } = text.overlap;
-        lane.old_codes.clear();
-        self.visit_codes(text.old_codes, |code| lane.old_codes.push(code));
-        let (mut count, mut offset) = (0, 0);
-        while offset + MAX_TOKEN_BYTES <= prefix_length {
-            offset += self.get_token_length(lane.old_codes[count]);
-            count += 1;
-        }
-        lane.old_codes[..count].clone_into(&mut lane.codes);
-        (lane.old_index, lane.old_remaining) = (count, old_length - offset);
-        (lane.remaining, lane.suffix_length) = (&text.bytes[offset..], suffix_length);
-    }
-
-    /// Whether the rest of the old codes completes `lane`. Both parses are equal from a common token
-    /// boundary in the common suffix.
-    #[inline]
-    fn is_lane_complete(&self, lane: &mut Lane) -> bool {
-        if lane.remaining.len() > lane.suffix_length {
-            return false;
-        }
-        while lane.old_remaining > lane.remaining.len() {
-            lane.old_remaining -= self.get_token_length(lane.old_codes[lane.old_index]);
-            lane.old_index += 1;
-        }
-        lane.old_remaining == lane.remaining.len()
-    }
-
-    /// Advances each of `lanes` by one token. Returns whether one may be complete.
-    #[inline(always)]
-    fn advance_lanes<const COUNT: usize>(
-        &self,
-        matcher: &TokenMatcher,
-        lanes: &mut [Lane; COUNT],
-    ) -> bool {
-        let texts: [_; COUNT] = std::array::from_fn(|index| lanes[index].remaining);
-        let mut may_be_complete = false;
-        for (lane, (code, length)) in lanes.iter_mut().zip(self.match_tokens(matcher, &texts)) {
-            lane.codes.push(code);
-            lane.remaining = &lane.remaining[length..];
-            may_be_complete |= lane.remaining.len() <= lane.suffix_length;
-        }
-        may_be_complete
-    }
-
-    /// Returns the compressed forms of `texts`, and the range of each in them.
-    pub(super) fn compress_texts(&self, texts: &[Text]) -> (Vec<u8>, Vec<Range<usize>>) {
-        let (matcher, mut output, mut ranges) =
-            (self.get_matcher(), Vec::new(), vec![0..0; texts.len()]);
-        let mut finish_lane = |lane: &mut Lane| {
-            let Some(text_index) = lane.text_index.take() else { return };
-            let (start, mut packer) = (output.len(), CodePacker::new(self.code_bits, &mut output));
-            for codes in [&lane.codes[..], &lane.old_codes[lane.old_index..]] {
-                codes.iter().for_each(|&code| packer.push_code(code));
-            }
-            packer.finish();
-            ranges[text_index] = start..output.len();
-        };
-        let (mut lanes, mut pending) = (<[Lane; LANE_COUNT]>::default(), texts.iter().enumerate());
-        'texts: loop {
-            for lane in &mut lanes {
-                while self.is_lane_complete(lane) {
-                    finish_lane(lane);
-                    let Some((index, &text)) = pending.next() else { break 'texts };
-                    yield_periodically(index * LANE_COUNT);
-                    lane.text_index = Some(index);
-                    self.start_lane(lane, text);
+    /// Calls `visit` with the codes of each of `texts`.
+    ///
+    /// The lanes of the matcher start at arbitrary offsets. Two parses are equal from their first common
+    /// token boundary, so only the few tokens before that are matched again.
+    fn parse_texts(&self, texts: &TextBatch, mut visit: impl FnMut(&[u16])) {
+        let Some(&length) = texts.ends.last() else { return };
+        let matcher = self.matcher.get_or_init(|| TokenMatcher::new(self.iterate_tokens()));
+        let (mut text_ends, mut codes, mut rows) = (texts.ends.iter(), Vec::new(), Vec::new());
+        let mut take_text_end = || *text_ends.next().expect("the last text ends after every lane");
+        let (mut offset, mut text_end) = (0, take_text_end());
+        for block_start in (0..length).step_by(LANE_COUNT * LANE_BYTES) {
+            yield_core();
+            let lane_bytes = (length - block_start).div_ceil(LANE_COUNT).min(LANE_BYTES);
+            let get_start = |lane: usize| length.min(block_start + lane * lane_bytes);
+            let [starts, ends] = [0, 1].map(|shift| {
+                std::array::from_fn(|lane| (get_start(lane + shift) - block_start) as u32)
+            });
+            matcher.match_lanes(&texts.bytes[block_start..], (starts, ends), &mut rows);
+            for lane in 0..LANE_COUNT {
+                let (mut lane_offset, lane_end) = (get_start(lane), get_start(lane + 1));
+                let mut candidates = rows.iter().map(|row| row[lane]);
+                candidates.clone().for_each(|it| prefetch_line(&self.tokens, it.get_code().into()));
+                while offset < lane_end {
+                    if offset == text_end {
+                        visit(&codes);
+                        codes.clear();
+                        (offset, text_end) = (offset + MAX_TOKEN_BYTES, take_text_end());
+                        continue;
+                    }
+                    let window = get_window(&texts.bytes, offset);
+                    let candidate = if lane_offset > offset {
+                        matcher.find_candidates(window, &[0])[0]
+                    } else {
+                        let candidate = candidates.next().expect("the rows reach the lane's end");
+                        let is_behind = lane_offset < offset;
+                        lane_offset += candidate.get_length();
+                        if is_behind {
+                            continue;
+                        }
+                        candidate
+                    };
+                    let end = offset + candidate.get_length();
+                    if end <= text_end && self.is_match(candidate, window) {
+                        codes.push(candidate.get_code());
+                        offset = end;
+                    } else {
+                        std::hint::cold_path();
+                        codes.push(matcher.get_byte_code(window[0]));
+                        offset += 1;
+                    }
                 }
             }
-            while !self.advance_lanes(matcher, &mut lanes) {}
         }
-        for lane in &mut lanes {
-            while !self.is_lane_complete(lane) {
-                self.advance_lanes(matcher, std::array::from_mut(lane));
+        visit(&codes);
+    }
+
+    /// Returns the compressed forms of `texts`, and the end of each.
+    pub(super) fn compress_texts(&self, texts: &TextBatch) -> (Vec<u8>, Vec<usize>) {
+        let (mut bytes, mut ends) = (Vec::with_capacity(texts.bytes.len() / 2), Vec::new());
+        self.parse_texts(texts, |codes| {
+            let end = bytes.len() + (codes.len() * self.code_bits).div_ceil(8);
+            // Eight codes fill whole bytes.
+            let (groups, rest) = codes.as_chunks::<8>();
+            let mut last_group = [0; 8];
+            last_group[..rest.len()].copy_from_slice(rest);
+            for group in groups.iter().chain([&last_group]) {
+                let [low, high] = [&group[..4], &group[4..]].map(|codes| {
+                    codes.iter().rfold(0, |bits, &code| bits << self.code_bits | u64::from(code))
+                });
+                let length = bytes.len() + self.code_bits;
+                let bits = u128::from(high) << (4 * self.code_bits % 64) | u128::from(low);
+                bytes.extend_from_slice(&bits.to_le_bytes());
+                bytes.truncate(length);
             }
-            finish_lane(lane);
-        }
-        (output, ranges)
+            bytes.truncate(end);
+            ends.push(end);
+        });
+        (bytes, ends)
     }
 
     /// Calls `visit` with each of the codes in `bytes`.
@@ -280,15 +232,6 @@ impl Dictionary {
     }
 }
 
-#[inline(always)]
-fn load_window(text: &[u8]) -> Window {
-    Window::from_le_bytes(text.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; MAX_TOKEN_BYTES];
-        padded[..text.len()].copy_from_slice(text);
-        padded
-    }))
-}
-
 fn serialize_tokens<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
     let mut bytes = Vec::new();
     for token in tokens {
@@ -296,38 +239,6 @@ fn serialize_tokens<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
         bytes.extend_from_slice(token);
     }
     bytes
-}
-
-/// The length of the equal leading chunks.
-fn count_equal_bytes<'a>([left, right]: [impl Iterator<Item = &'a [u8; 8]>; 2]) -> usize {
-    left.zip(right).take_while(|(left, right)| left == right).count() * 8
-}
-
-struct CodePacker<'a> {
-    output: &'a mut Vec<u8>,
-    code_bits: usize,
-    pending: u64,
-    pending_bits: usize,
-}
-
-impl<'a> CodePacker<'a> {
-    fn new(code_bits: usize, output: &'a mut Vec<u8>) -> Self {
-        Self { output, code_bits, pending: 0, pending_bits: 0 }
-    }
-
-    #[inline]
-    fn push_code(&mut self, code: u16) {
-        self.pending |= u64::from(code) << self.pending_bits;
-        self.pending_bits += self.code_bits;
-        if self.pending_bits >= 32 {
-            self.output.extend_from_slice(&(self.pending as u32).to_le_bytes());
-            (self.pending, self.pending_bits) = (self.pending >> 32, self.pending_bits - 32);
-        }
-    }
-
-    fn finish(self) {
-        self.output.extend_from_slice(&self.pending.to_le_bytes()[..self.pending_bits.div_ceil(8)]);
-    }
 }
 
 #[cfg(test)]
@@ -349,6 +260,15 @@ mod tests {
         text
     }
 
+    fn compress_texts(dictionary: &Dictionary, texts: &[Vec<u8>]) -> Vec<Vec<u8>> {
+        let mut batch = TextBatch::default();
+        texts.iter().for_each(|text| batch.push_text(text));
+        let ((bytes, ends), mut start) = (dictionary.compress_texts(&batch), 0);
+        ends.into_iter()
+            .map(|end| bytes[std::mem::replace(&mut start, end)..end].to_vec())
+            .collect()
+    }
+
     #[test]
     fn texts_compress_as_well_as_with_the_longest_tokens() {
         let random = &mut StdRng::seed_from_u64(2);
@@ -357,7 +277,7 @@ mod tests {
         sample.iter_mut().for_each(|text| text.retain(|&byte| byte != 0));
         let dictionary = Dictionary::train(&sample);
         let tokens = std::collections::HashSet::<_>::from_iter(dictionary.iterate_tokens());
-        let texts = Vec::from_iter(sample[..500].iter().map(|text| Text::new(text)));
+        let texts = &sample[..500];
         let count_bytes = |mut text: &[u8]| {
             let split_token = || {
                 let mut lengths = (1..=text.len().min(MAX_TOKEN_BYTES)).rev();
@@ -365,41 +285,42 @@ mod tests {
             };
             (std::iter::from_fn(split_token).count() * dictionary.code_bits).div_ceil(8)
         };
-        let expected_bytes: usize = texts.iter().map(|text| count_bytes(text.bytes)).sum();
-        let actual_bytes = dictionary.compress_texts(&texts).0.len();
+        let expected_bytes: usize = texts.iter().map(|text| count_bytes(text)).sum();
+        let actual_bytes = compress_texts(&dictionary, texts).concat().len();
         assert!(actual_bytes <= expected_bytes * 101 / 100, "{actual_bytes} > {expected_bytes}");
     }
 
     #[test]
-    fn recompression_equals_compression_and_both_round_trip() {
+    fn a_text_has_the_same_codes_in_any_batch_and_round_trips() {
         let random = &mut StdRng::seed_from_u64(1);
         for sample_length in [1, 30, 20_000] {
             let sample = Vec::from_iter((0..sample_length).map(|_| generate_text(random)));
             let dictionary = Dictionary::train(&sample);
             assert!(Arc::ptr_eq(&dictionary, &Dictionary::open(&dictionary.serialize())));
-            for _ in 0..2000 {
-                let old_text = [generate_text(random), generate_text(random)].concat();
-                let start = random.random_range(0..=old_text.len());
-                let mut text = old_text.clone();
-                let insertion = generate_text(random).into_iter().take(random.random_range(0..20));
-                text.splice(
-                    start..old_text.len().min(start + random.random_range(0..9)),
-                    insertion,
-                );
-                let (compressed, ranges) =
-                    dictionary.compress_texts(&[&old_text[..], &[], &text].map(Text::new));
-                let [old_codes, expected] =
-                    [0, 2].map(|index| compressed[ranges[index].clone()].to_vec());
-                let overlap = Overlap::new(&old_text, &text);
-                let changed = Text { bytes: &text, old_codes: &old_codes, overlap };
-                // More texts than lanes, of which every third has no older version.
-                let texts = [changed, changed, Text::new(&text)].repeat(LANE_COUNT);
-                let (compressed, ranges) = dictionary.compress_texts(&texts);
-                assert!(ranges.into_iter().all(|range| compressed[range] == expected));
+            let mut texts = Vec::from_iter((0..2000).map(|_| generate_text(random)));
+            // Lanes never meet in a repeated byte, and a long text spans several blocks.
+            texts.extend([vec![b'1'; 9000], vec![0; 40], texts.concat(), Vec::new(), Vec::new()]);
+            let results = compress_texts(&dictionary, &texts);
+            assert_eq!(results.len(), texts.len());
+            for (text, compressed) in texts.into_iter().zip(results) {
                 let mut decoded = Vec::new();
-                dictionary.decompress_text(&expected, &mut decoded);
+                dictionary.decompress_text(&compressed, &mut decoded);
                 assert_eq!(decoded, text);
+                assert_eq!(compress_texts(&dictionary, &[text]), [compressed]);
             }
+        }
+    }
+
+    #[test]
+    fn the_lanes_find_the_candidates_of_single_searches() {
+        let random = &mut StdRng::seed_from_u64(3);
+        let sample = Vec::from_iter((0..5000).map(|_| generate_text(random)));
+        let matcher = TokenMatcher::new(Dictionary::train(&sample).iterate_tokens());
+        let (bytes, mut rows) = (sample.concat(), Vec::new());
+        for start in (0..100_000).step_by(LANE_COUNT) {
+            let starts = std::array::from_fn(|lane| start + lane as u32);
+            matcher.match_lanes(&bytes, (starts, starts.map(|start| start + 1)), &mut rows);
+            assert_eq!(rows, [starts.map(|start| matcher.find_candidates(&bytes, &[start])[0])]);
         }
     }
 }

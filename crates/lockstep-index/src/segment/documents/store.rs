@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Dictionary;
-use super::dictionary::{Overlap, Text};
+use super::dictionary::TextBatch;
 use crate::Blob;
 use crate::segment::ascending::AscendingArray;
 use crate::segment::keys::{KeyEntry, KeyTable};
@@ -119,19 +119,12 @@ impl DocumentStore {
 pub(in crate::segment) struct RecordChunk<'a> {
     dictionary: Option<&'a Arc<Dictionary>>,
     first_ordinal: u32,
-    /// The records, except that a deferred document is its versions, its old codes and its JSON.
+    /// The records, except that a deferred document is only its versions.
     bytes: Vec<u8>,
     ends: Vec<usize>,
-    deferred: Vec<DeferredDocument>,
-}
-
-/// One of the documents that `compress_deferred` compresses together.
-struct DeferredDocument {
-    /// In `RecordChunk::ends`.
-    index: usize,
-    /// The range of its old codes in `RecordChunk::bytes`.
-    old_codes: Range<usize>,
-    overlap: Overlap,
+    /// The documents that `compress_deferred` compresses together, and their indexes in `ends`.
+    deferred_texts: TextBatch,
+    deferred_indexes: Vec<usize>,
 }
 
 impl<'a> RecordChunk<'a> {
@@ -141,7 +134,8 @@ impl<'a> RecordChunk<'a> {
             first_ordinal,
             bytes: Vec::new(),
             ends: Vec::new(),
-            deferred: Vec::new(),
+            deferred_texts: TextBatch::default(),
+            deferred_indexes: Vec::new(),
         }
     }
 
@@ -165,20 +159,12 @@ impl<'a> RecordChunk<'a> {
         self.ends.push(self.bytes.len());
     }
 
-    /// `similar` is the record body and the JSON of a document with the same compression.
-    pub fn add_document(
-        &mut self,
-        document: &str,
-        versions: &[u8],
-        similar: Option<(&[u8], &[u8])>,
-    ) {
+    pub fn add_document(&mut self, document: &str, versions: &[u8]) {
         let (text, ordinal) = (document.as_bytes(), self.get_next_ordinal());
         if self.dictionary.is_some() {
-            let (codes, old_text) = similar.unwrap_or_default();
-            let start = self.bytes.len() + versions.len();
-            let (old_codes, overlap) = (start..start + codes.len(), Overlap::new(old_text, text));
-            self.deferred.push(DeferredDocument { index: self.ends.len(), old_codes, overlap });
-            [versions, codes, text].iter().for_each(|part| self.bytes.extend_from_slice(part));
+            self.deferred_texts.push_text(text);
+            self.deferred_indexes.push(self.ends.len());
+            self.bytes.extend_from_slice(versions);
         } else {
             append_record(&mut self.bytes, ordinal, versions, |output| {
                 output.extend_from_slice(text)
@@ -189,30 +175,30 @@ impl<'a> RecordChunk<'a> {
 
     /// Completes the chunk.
     pub fn compress_deferred(mut self) -> Self {
-        let Some(dictionary) = self.dictionary.filter(|_| !self.deferred.is_empty()) else {
+        let Some(dictionary) = self.dictionary.filter(|_| !self.deferred_indexes.is_empty()) else {
             return self;
         };
-        let texts =
-            self.deferred.iter().map(|DeferredDocument { index, old_codes, overlap }| Text {
-                bytes: &self.bytes[old_codes.end..self.ends[*index]],
-                old_codes: &self.bytes[old_codes.clone()],
-                overlap: *overlap,
-            });
-        let (compressed, ranges) = dictionary.compress_texts(&Vec::from_iter(texts));
-        let mut deferred = std::mem::take(&mut self.deferred).into_iter().zip(ranges).peekable();
-        let (mut bytes, mut start) = (Vec::with_capacity(compressed.len() * 9 / 8), 0);
+        let texts = std::mem::take(&mut self.deferred_texts);
+        let (compressed, compressed_ends) = dictionary.compress_texts(&texts);
+        let indexes = std::mem::take(&mut self.deferred_indexes);
+        let mut deferred = indexes.into_iter().zip(compressed_ends).peekable();
+        let capacity = self.bytes.len() + compressed.len() + self.ends.len() * RECORD_HEADER_BYTES;
+        let (mut bytes, mut start, mut body_start) = (Vec::with_capacity(capacity), 0, 0);
         for (index, end) in self.ends.iter_mut().enumerate() {
-            match deferred.next_if(|(document, _)| document.index == index) {
-                Some((DeferredDocument { old_codes, .. }, range)) => {
-                    let (ordinal, versions) =
-                        (self.first_ordinal + index as u32, &self.bytes[start..old_codes.start]);
-                    append_record(&mut bytes, ordinal, versions, |output| {
-                        output.extend_from_slice(&compressed[range])
-                    });
+            let content = &self.bytes[std::mem::replace(&mut start, *end)..*end];
+            match deferred.next_if(|&(deferred_index, _)| deferred_index == index) {
+                Some((_, body_end)) => {
+                    let body = &compressed[std::mem::replace(&mut body_start, body_end)..body_end];
+                    append_record(
+                        &mut bytes,
+                        self.first_ordinal + index as u32,
+                        content,
+                        |output| output.extend_from_slice(body),
+                    );
                 }
-                None => bytes.extend_from_slice(&self.bytes[start..*end]),
+                None => bytes.extend_from_slice(content),
             }
-            start = std::mem::replace(end, bytes.len());
+            *end = bytes.len();
         }
         Self { bytes, ..self }
     }
@@ -230,7 +216,7 @@ impl<'a, 'store> DocumentWriter<'a, 'store> {
     }
 
     pub fn append_chunk(&mut self, chunk: &RecordChunk) -> io::Result<()> {
-        assert!(chunk.deferred.is_empty(), "the chunk is incomplete");
+        assert!(chunk.deferred_indexes.is_empty(), "the chunk is incomplete");
         let starts = std::iter::once(&0).chain(&chunk.ends);
         self.lengths.extend(starts.zip(&chunk.ends).map(|(start, end)| (end - start) as u32));
         self.writer.append_bytes(&chunk.bytes).map(drop)

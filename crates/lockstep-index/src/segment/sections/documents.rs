@@ -13,11 +13,11 @@ use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, S
 use crate::storage::SectionWriter;
 use crate::{Blob, OrdinalMap, extract_document_id};
 
-/// JSON that one thread encodes at a time.
-const CHUNK_BYTES: usize = 512 << 10;
+/// JSON that one thread encodes at a time. It shares the level 2 cache with the dictionary.
+const CHUNK_BYTES: usize = 128 << 10;
 
 /// Chunks held in memory before they are written.
-const CHUNKS_PER_WRITE: usize = 64;
+const CHUNKS_PER_WRITE: usize = 256;
 
 /// The entries of the table of ids, and the buffer that sorts them.
 const MERGE_HEAP_BYTES_PER_DOCUMENT: u64 = 12;
@@ -44,7 +44,7 @@ impl SectionFormat for DocumentStore {
                 let id = extract_document_id(document, builder.primary_key)
                     .expect("the id was validated when it was written");
                 keys.push(KeyEntry::new(hash_document_id(id), ordinal));
-                chunk.add_document(document, &versions, None);
+                chunk.add_document(document, &versions);
             }
             io::Result::Ok((chunk.compress_deferred(), keys))
         };
@@ -68,10 +68,10 @@ impl SectionFormat for DocumentStore {
         let dictionary = builder.dictionary.select_dictionary(source, &builder.files.limits);
         let merge_chunk = |ordinals: Range<u32>| {
             let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
-            let mut buffers = Default::default();
+            let mut document = String::new();
             for ordinal in ordinals {
                 let (input, input_ordinal) = source.locate_document(ordinal);
-                merge_document(input, input_ordinal, &mut chunk, &mut buffers);
+                merge_document(input, input_ordinal, &mut chunk, &mut document);
             }
             io::Result::Ok(chunk.compress_deferred())
         };
@@ -112,25 +112,19 @@ fn merge_document(
     input: &SegmentView,
     ordinal: u32,
     chunk: &mut RecordChunk,
-    [stored, patched]: &mut [String; 2],
+    document: &mut String,
 ) {
     let store = &input.documents.reader;
-    let (patch, can_copy) = (input.patches.read_patch(ordinal), chunk.can_copy_from(store));
+    let patch = input.patches.read_patch(ordinal);
     // Replicas can differ in the patches of deleted documents.
     let patch = patch.filter(|_| input.live().contains(ordinal));
-    if patch.is_none() && can_copy {
+    if patch.is_none() && chunk.can_copy_from(store) {
         return chunk.copy_document(store, ordinal);
     }
     let record = store.read_record(ordinal);
-    store.decode_record(record, stored);
-    let Some(patch) = patch else { return chunk.add_document(stored, record.versions, None) };
-    stored.clone_into(patched);
-    patch.apply_to(patched);
-    chunk.add_document(
-        patched,
-        patch.versions,
-        can_copy.then_some((record.body, stored.as_bytes())),
-    );
+    store.decode_record(record, document);
+    patch.inspect(|patch| patch.apply_to(document));
+    chunk.add_document(document, patch.map_or(record.versions, |patch| patch.versions));
 }
 
 fn merge_keys(source: &MergeSource) -> Vec<KeyEntry> {
