@@ -6,25 +6,20 @@ use compact_str::CompactString;
 use foldhash::HashMap;
 use twox_hash::XxHash3_128;
 
-use super::Output;
-use super::dictionary::ValueSource;
+use super::OrdinalTranslation;
 use super::dotted_keys::collect_objects_beside_arrays;
-use super::encode::encode_column;
-use super::entries::EntrySource;
+use super::parts::write_built_section;
 use super::scope::{Part, Scope};
+use super::short_numbers::ShortNumbers;
 use crate::columns::layout::*;
-use crate::columns::rows::RowTableBuilder;
 use crate::columns::value::FURTHER_SPELLING_PREFIX;
-use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
+use crate::columns::{Number, normalize_facet_text, normalize_timestamp};
 use crate::{FlatDocument, FlatField, FlatValue, Flattener, Settings, iterate_parent_paths};
 
 /// The approximate heap bytes of each part of a builder, including those of encoding it.
 const PATH_BYTES: usize = 500;
 const VALUE_BYTES: usize = 160;
 const ENTRY_BYTES: usize = 24;
-
-/// Bounds the cache of a column whose numbers are sparse.
-const MAX_CACHED_CODES_PER_ENTRY: usize = 8;
 
 /// Accumulates the values of filterable, sortable and distinct fields.
 pub(crate) struct ColumnsBuilder<'a> {
@@ -50,7 +45,7 @@ impl BuildContext<'_> {
 }
 
 #[derive(Default)]
-struct TableBuilder {
+pub(super) struct TableBuilder {
     /// By `FlatField::path_id`, for the documents' own table.
     dense_targets: Vec<Option<PathTargets>>,
     /// The same for a table of elements, which has few of all paths.
@@ -70,16 +65,18 @@ struct PathTargets {
 
 /// Codes are provisional: they number the distinct values in order of appearance.
 #[derive(Default)]
-struct ColumnBuilder {
-    number_codes: HashMap<Number, u32>,
-    /// A cache of `number_codes` by [`compute_cache_index`], in which zero is no entry.
-    cached_codes: Vec<u32>,
-    string_codes: HashMap<CompactString, u32>,
+pub(super) struct ColumnBuilder {
+    pub number_codes: HashMap<Number, u32>,
+    /// Those that `entries` has as keys, until [`Self::finish_column`] gives them codes.
+    short_numbers: ShortNumbers,
+    /// The numbers that had keys. One may equal another, or one of `number_codes`.
+    pub resolved_numbers: Vec<(Number, u32)>,
+    pub string_codes: HashMap<CompactString, u32>,
     /// The code and the prefixed text of each further spelling, by the code of its plain text. See
-    /// [`ColumnValue::is_further_spelling`].
-    further_spellings: HashMap<u32, (u32, String)>,
+    /// `ColumnValue::is_further_spelling`.
+    pub further_spellings: HashMap<u32, (u32, String)>,
     /// Pairs of an ordinal and a code.
-    entries: Vec<(u32, u32)>,
+    pub entries: Vec<(u32, u32)>,
 }
 
 #[derive(Default)]
@@ -124,15 +121,22 @@ impl<'a> ColumnsBuilder<'a> {
     }
 
     /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
-    pub fn finish(mut self, has_row_table: bool) -> Vec<u8> {
-        self.table.mark_further_spellings();
-        let mut section = Vec::new();
-        let mut output = Output::new(&mut section, None);
-        let mut rows = RowTableBuilder::new(Some(self.context.settings).filter(|_| has_row_table));
-        let table = self.table.write(&mut output, self.document_count, None, Some(&mut rows));
-        let layout = SectionLayout { table, rows: rows.write(&mut output) };
-        output.finish(&layout).expect("a Vec accepts every write");
-        section
+    pub fn finish(self, has_row_table: bool) -> Vec<u8> {
+        let settings = Some(self.context.settings).filter(|_| has_row_table);
+        let (table, document_count) = self.into_table();
+        table.encode_section(document_count, settings)
+    }
+
+    /// Returns the complete table and its document count.
+    pub(super) fn into_table(mut self) -> (TableBuilder, u32) {
+        self.table.finish_columns();
+        (self.table, self.document_count)
+    }
+
+    /// The heap bytes of the table without those of encoding its entries.
+    pub(super) fn estimate_table_bytes(&self) -> usize {
+        let entry_count: usize = self.table.columns.iter().map(|it| it.entries.len()).sum();
+        self.context.heap_bytes - entry_count * ENTRY_BYTES / 2
     }
 
     #[cfg(test)]
@@ -143,9 +147,9 @@ impl<'a> ColumnsBuilder<'a> {
 }
 
 impl TableBuilder {
-    fn mark_further_spellings(&mut self) {
-        self.columns.iter_mut().for_each(ColumnBuilder::mark_further_spellings);
-        self.element_columns.values_mut().for_each(|it| it.table.mark_further_spellings());
+    fn finish_columns(&mut self) {
+        self.columns.iter_mut().for_each(ColumnBuilder::finish_column);
+        self.element_columns.values_mut().for_each(|it| it.table.finish_columns());
     }
 
     fn add_row(&mut self, context: &mut BuildContext, ordinal: u32, scopes: &[Scope<'_>]) {
@@ -310,48 +314,21 @@ impl TableBuilder {
         has_column
     }
 
-    /// `ordinal_map` replaces the ordinals, if it is present.
-    fn write(
-        mut self,
-        output: &mut Output,
-        document_count: u32,
-        ordinal_map: Option<&[u32]>,
-        mut rows: Option<&mut RowTableBuilder>,
-    ) -> TableLayout {
-        let mut offsets = [Vec::new(), Vec::new()];
-        for (path, index) in &self.column_indexes {
-            let column = std::mem::take(&mut self.columns[*index]);
-            let normalize = |original: &CompactString| {
-                let text = normalize_facet_text(original);
-                normalize_timestamp(&text).unwrap_or(text)
-            };
-            let texts = Vec::from_iter(column.string_codes.keys().map(normalize));
-            let strings = column.string_codes.iter().zip(&texts);
-            let strings = strings.flat_map(|((text, &code), key)| {
-                let further =
-                    column.further_spellings.get(&code).map(|(code, text)| (*code, text.as_str()));
-                let spellings = [(code, text.as_str())].into_iter().chain(further);
-                spellings.map(|(code, text)| (code, ColumnValue::from_text(key, text)))
-            });
-            let source = column.create_source(strings, ordinal_map);
-            let rows = rows.as_deref_mut().map(|rows| (rows, path.as_str()));
-            if let Some(encoded) = encode_column(output, &source, document_count, rows) {
-                offsets[0].push(output.write_record(path, encoded.start, &encoded.layout));
-            }
-        }
-        for (path, ElementColumnBuilder { column, table, .. }) in self.element_columns {
-            let keys = column.string_codes.iter().map(|(key, &code)| {
-                (code, ColumnValue { key: ValueKey::String(key), normalized: key, original: key })
-            });
-            let source = column.create_source(keys, ordinal_map);
-            if let Some(mut encoded) = encode_column(output, &source, document_count, None) {
-                let code_count = FIRST_VALUE_CODE + encoded.layout.dictionary.value_count;
-                let elements = table.write(output, code_count, Some(&encoded.code_map), None);
-                encoded.layout.elements = Some(elements);
-                offsets[1].push(output.write_record(&path, encoded.start, &encoded.layout));
-            }
-        }
-        TableLayout { document_count, directories: offsets.map(|list| output.write_slice(&list)) }
+    /// With `settings`, the section gets a row table.
+    pub fn encode_section(&self, document_count: u32, settings: Option<&Settings>) -> Vec<u8> {
+        let (mut section, tables) = (Vec::new(), [(self, OrdinalTranslation::Identity)]);
+        write_built_section(&mut section, None, &tables, document_count, settings)
+            .expect("a Vec accepts every write");
+        section
+    }
+
+    pub fn iterate_columns(&self) -> impl Iterator<Item = (&str, &ColumnBuilder)> {
+        self.column_indexes.iter().map(|(path, &index)| (path.as_str(), &self.columns[index]))
+    }
+
+    /// Each column comes with the table of its elements.
+    pub fn iterate_element_columns(&self) -> impl Iterator<Item = (&str, &ColumnBuilder, &Self)> {
+        self.element_columns.iter().map(|(path, it)| (path.as_str(), &it.column, &it.table))
     }
 }
 
@@ -382,15 +359,24 @@ impl ElementColumnBuilder {
 }
 
 impl ColumnBuilder {
-    fn get_code_count(&self) -> u32 {
+    pub fn get_code_count(&self) -> u32 {
+        let number_count = self.number_codes.len() + self.resolved_numbers.len();
         FIRST_VALUE_CODE
-            + (self.number_codes.len() + self.string_codes.len() + self.further_spellings.len())
-                as u32
+            + (number_count + self.string_codes.len() + self.further_spellings.len()) as u32
+    }
+
+    fn finish_column(&mut self) {
+        let (first_code, numbers) =
+            (self.get_code_count(), std::mem::take(&mut self.short_numbers));
+        self.resolved_numbers = numbers.assign_codes(first_code, &mut self.entries);
+        self.mark_further_spellings();
     }
 
     /// Where a row has several spellings of one instant, gives all but the smallest codes of their own.
     fn mark_further_spellings(&mut self) {
-        if self.entries.windows(2).all(|pair| pair[0].0 != pair[1].0) {
+        if self.string_codes.is_empty()
+            || self.entries.windows(2).all(|pair| pair[0].0 != pair[1].0)
+        {
             return;
         }
         let timestamps =
@@ -434,10 +420,12 @@ impl ColumnBuilder {
     ) -> u32 {
         match value {
             FlatValue::Number(digits) => {
-                let index = compute_cache_index(digits).unwrap_or(usize::MAX);
-                match self.cached_codes.get(index) {
-                    Some(&code @ 1..) => code,
-                    _ => self.intern_number(context, digits, index),
+                match self.short_numbers.insert_number(digits, self.entries.len()) {
+                    Some((key, is_new)) => {
+                        context.heap_bytes += usize::from(is_new) * VALUE_BYTES;
+                        key
+                    }
+                    None => self.intern_number(context, digits),
                 }
             }
             FlatValue::Bool(value) => {
@@ -454,22 +442,14 @@ impl ColumnBuilder {
         }
     }
 
-    /// `index` is that of `digits` in `cached_codes`, which may be out of bounds.
-    fn intern_number(&mut self, context: &mut BuildContext, digits: &str, index: usize) -> u32 {
+    fn intern_number(&mut self, context: &mut BuildContext, digits: &str) -> u32 {
         let (Some(number), next_code) = (Number::parse(digits), self.get_code_count()) else {
             return OTHER_CODE;
         };
-        let code = *self.number_codes.entry(number).or_insert_with(|| {
+        *self.number_codes.entry(number).or_insert_with(|| {
             context.heap_bytes += VALUE_BYTES;
             next_code
-        });
-        if index < self.entries.len() * MAX_CACHED_CODES_PER_ENTRY {
-            let added_count = (index + 1).saturating_sub(self.cached_codes.len());
-            context.heap_bytes += added_count * size_of::<u32>();
-            self.cached_codes.resize(self.cached_codes.len() + added_count, 0);
-            self.cached_codes[index] = code;
-        }
-        code
+        })
     }
 
     fn intern_text(&mut self, context: &mut BuildContext, text: &str) -> u32 {
@@ -479,74 +459,5 @@ impl ColumnBuilder {
             self.string_codes.insert(text.into(), code);
             code
         })
-    }
-
-    fn create_source<'a>(
-        &'a self,
-        strings: impl Iterator<Item = (u32, ColumnValue<'a>)>,
-        ordinal_map: Option<&'a [u32]>,
-    ) -> BuiltColumn<'a> {
-        let numbers = self.number_codes.iter();
-        let numbers = numbers.map(|(&number, &code)| (code, ColumnValue::from_number(number)));
-        let mut values = Vec::from_iter(numbers.chain(strings));
-        values.sort_unstable_by(|left, right| left.1.cmp(&right.1));
-        let mut ranks = vec![0; self.get_code_count() as usize];
-        values.iter().zip(0..).for_each(|(&(code, _), rank)| ranks[code as usize] = rank);
-        BuiltColumn { entries: &self.entries, ordinal_map, values, ranks }
-    }
-}
-
-/// For a short JSON number with no decimals or with two, returns a small integer that determines it.
-#[inline]
-fn compute_cache_index(digits: &str) -> Option<usize> {
-    let parse_digits = |initial: usize, digits: &[u8]| {
-        digits.iter().try_fold(initial, |value, byte| {
-            byte.is_ascii_digit().then(|| value * 10 + usize::from(byte - b'0'))
-        })
-    };
-    match digits.as_bytes() {
-        bytes if bytes.len() > 7 => None,
-        [integer @ .., b'.', tenths, hundredths] => {
-            Some(parse_digits(parse_digits(0, integer)?, &[*tenths, *hundredths])? * 2 + 1)
-        }
-        integer => Some(parse_digits(0, integer)? * 2),
-    }
-}
-
-struct BuiltColumn<'a> {
-    entries: &'a [(u32, u32)],
-    ordinal_map: Option<&'a [u32]>,
-    /// In ascending order, with their codes.
-    values: Vec<(u32, ColumnValue<'a>)>,
-    /// For each code, its index in `values`.
-    ranks: Vec<u32>,
-}
-
-impl EntrySource for BuiltColumn<'_> {
-    fn estimate_entry_count(&self) -> usize {
-        self.entries.len()
-    }
-
-    fn visit_entries(&self, mut visit: impl FnMut(u32, u32)) {
-        for &(ordinal, code) in self.entries {
-            visit(self.ordinal_map.map_or(ordinal, |map| map[ordinal as usize]), code);
-        }
-    }
-}
-
-impl ValueSource for BuiltColumn<'_> {
-    fn get_code_count(&self) -> usize {
-        self.ranks.len()
-    }
-
-    fn get_value(&self, source_code: u32) -> ColumnValue<'_> {
-        self.values[self.ranks[source_code as usize] as usize].1
-    }
-
-    fn iterate_values(
-        &self,
-        is_used: impl Fn(u32) -> bool + Copy,
-    ) -> impl Iterator<Item = (u32, ColumnValue<'_>)> {
-        self.values.iter().copied().filter(move |&(code, _)| is_used(code))
     }
 }

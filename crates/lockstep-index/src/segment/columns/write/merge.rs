@@ -29,6 +29,17 @@ pub(in crate::segment::columns) enum OrdinalTranslation<'a> {
     Map(&'a [u32]),
 }
 
+impl OrdinalTranslation<'_> {
+    #[inline(always)]
+    pub fn translate_ordinal(self, ordinal: u32) -> u32 {
+        match self {
+            Self::Identity => ordinal,
+            Self::Offset(offset) => ordinal + offset,
+            Self::Map(map) => map[ordinal as usize],
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(in crate::segment::columns) struct MergeInput<'a> {
     table: Table<'a>,
@@ -260,11 +271,7 @@ impl EntrySource for MergedColumn<'_> {
             let forward = column.open_forward();
             forward.visit_rows(|ordinal, slot| {
                 yield_periodically(ordinal as usize);
-                let target = match translation {
-                    OrdinalTranslation::Identity => ordinal,
-                    OrdinalTranslation::Offset(offset) => ordinal + offset,
-                    OrdinalTranslation::Map(map) => map[ordinal as usize],
-                };
+                let target = translation.translate_ordinal(ordinal);
                 if target != UNUSED_CODE && !newer.iter().any(|it| it.directory.contains(ordinal)) {
                     for code in forward.decode_slot(slot) {
                         visit(target, code + code_offset * u32::from(code >= FIRST_VALUE_CODE));

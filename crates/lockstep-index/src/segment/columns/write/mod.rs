@@ -1,7 +1,7 @@
 //! Writes column sections in bounded memory.
 //!
-//! A [`ColumnsBuilder`] turns a bounded number of documents into a section. Every larger section,
-//! whether it is built, merged or an overlay layer, is the structural merge of smaller ones. That
+//! A [`ColumnsBuilder`] turns a bounded number of documents into a section. Several builders that fit
+//! in memory are encoded together. Every larger section is the structural merge of smaller ones. That
 //! handles one column at a time, and its arrays move to files when they are large.
 
 mod builder;
@@ -13,10 +13,15 @@ mod entries;
 mod large_documents;
 mod merge;
 mod output;
+mod parts;
 mod scope;
+mod short_numbers;
 
 pub(crate) use builder::ColumnsBuilder;
 pub(crate) use chunks::{ChunkWriter, MAX_BUILDER_BYTES};
 pub(super) use entries::Entries;
 pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
 pub(super) use output::{Output, Scratch};
+
+/// A pass over this many entries takes well under a millisecond.
+const ENTRIES_PER_YIELD: usize = 1 << 16;

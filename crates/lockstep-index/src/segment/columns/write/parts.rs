@@ -1,0 +1,185 @@
+//! Encodes the tables of one or more builders as one. The bytes equal those of encoding each table and
+//! merging the results, which costs twice as much.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io::{self, Write};
+
+use itertools::Itertools;
+
+use super::builder::{ColumnBuilder, TableBuilder};
+use super::dictionary::ValueSource;
+use super::encode::{EncodedColumn, encode_column};
+use super::entries::EntrySource;
+use super::{ENTRIES_PER_YIELD, OrdinalTranslation, Output};
+use crate::Settings;
+use crate::columns::layout::{ColumnKind, FIRST_VALUE_CODE, SectionLayout, TableLayout};
+use crate::columns::rows::RowTableBuilder;
+use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
+use crate::parallel::{map_in_parallel, sort_by_unique_key, yield_core};
+use crate::storage::FileStore;
+
+/// A table or a column, and the translation of its ordinals.
+pub(super) type Part<'a, Builder> = (&'a Builder, OrdinalTranslation<'a>);
+
+/// With `settings`, the section is a whole segment's, and gets a row table.
+pub(super) fn write_built_section(
+    sink: &mut dyn Write,
+    files: Option<&FileStore>,
+    tables: &[Part<TableBuilder>],
+    document_count: u32,
+    settings: Option<&Settings>,
+) -> io::Result<()> {
+    let (mut output, mut rows) = (Output::new(sink, files), RowTableBuilder::new(settings));
+    let table = write_table(&mut output, tables, document_count, Some(&mut rows))?;
+    let layout = SectionLayout { table, rows: rows.write(&mut output) };
+    output.finish(&layout)
+}
+
+fn write_table(
+    output: &mut Output,
+    tables: &[Part<TableBuilder>],
+    document_count: u32,
+    mut rows: Option<&mut RowTableBuilder>,
+) -> io::Result<TableLayout> {
+    let (mut columns, mut element_columns) = (BTreeMap::new(), BTreeMap::new());
+    for &(table, translation) in tables {
+        for (path, column) in table.iterate_columns() {
+            columns.entry(path).or_insert_with(Vec::new).push((column, translation));
+        }
+        for (path, column, elements) in table.iterate_element_columns() {
+            let parts = element_columns.entry(path).or_insert_with(Vec::new);
+            parts.push(((column, translation), elements));
+        }
+    }
+    let mut offsets = [Vec::new(), Vec::new()];
+    for (path, parts) in columns {
+        let rows = rows.as_deref_mut().map(|rows| (rows, path));
+        if let Some(encoded) =
+            encode_parts(output, &parts, ColumnKind::Values, document_count, rows)
+        {
+            offsets[0].push(output.write_record(path, encoded.start, &encoded.layout));
+        }
+        output.take_error()?;
+    }
+    for (path, parts) in element_columns {
+        let (parts, elements): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let Some(mut encoded) =
+            encode_parts(output, &parts, ColumnKind::Elements, document_count, None)
+        else {
+            continue;
+        };
+        let maps = iterate_code_offsets(&parts)
+            .map(|offset| OrdinalTranslation::Map(&encoded.code_map[offset as usize..]));
+        let tables = Vec::from_iter(elements.into_iter().zip(maps));
+        let code_count = FIRST_VALUE_CODE + encoded.layout.dictionary.value_count;
+        encoded.layout.elements = Some(write_table(output, &tables, code_count, None)?);
+        offsets[1].push(output.write_record(path, encoded.start, &encoded.layout));
+    }
+    Ok(TableLayout { document_count, directories: offsets.map(|list| output.write_slice(&list)) })
+}
+
+/// Source codes number the values of one part after those of another. An offset is added to the code
+/// of each value of its part.
+fn iterate_code_offsets(parts: &[Part<ColumnBuilder>]) -> impl Iterator<Item = u32> {
+    parts.iter().scan(0, |offset, (column, _)| {
+        Some(std::mem::replace(offset, *offset + column.get_code_count() - FIRST_VALUE_CODE))
+    })
+}
+
+fn encode_parts(
+    output: &mut Output,
+    parts: &[Part<ColumnBuilder>],
+    kind: ColumnKind,
+    document_count: u32,
+    rows: Option<(&mut RowTableBuilder, &str)>,
+) -> Option<EncodedColumn> {
+    let normalize_part = |(column, _): &Part<ColumnBuilder>| {
+        let texts = column.string_codes.keys().filter(|_| kind == ColumnKind::Values);
+        Ok::<_, Infallible>(Vec::from_iter(texts.map(|original| {
+            let text = normalize_facet_text(original);
+            normalize_timestamp(&text).unwrap_or(text)
+        })))
+    };
+    let Ok(normalized_texts) = map_in_parallel(parts.iter().collect(), normalize_part);
+    let (mut numbers, mut strings) = (Vec::new(), Vec::new());
+    for (((column, _), offset), keys) in
+        parts.iter().zip(iterate_code_offsets(parts)).zip(&normalized_texts)
+    {
+        yield_core();
+        numbers.extend(column.number_codes.iter().map(|(&number, code)| (number, code + offset)));
+        numbers
+            .extend(column.resolved_numbers.iter().map(|&(number, code)| (number, code + offset)));
+        for (index, (text, code)) in column.string_codes.iter().enumerate() {
+            let Some(key) = keys.get(index) else {
+                let value =
+                    ColumnValue { key: ValueKey::String(text), normalized: text, original: text };
+                strings.push((value, code + offset));
+                continue;
+            };
+            strings.push((ColumnValue::from_text(key, text), code + offset));
+            if let Some((code, text)) = column.further_spellings.get(code) {
+                strings.push((ColumnValue::from_text(key, text), code + offset));
+            }
+        }
+    }
+    sort_by_unique_key(&mut numbers, |&entry| entry);
+    sort_by_unique_key(&mut strings, |&entry| entry);
+    let mut ranks = vec![0; FIRST_VALUE_CODE as usize + numbers.len() + strings.len()];
+    let codes = numbers.iter().map(|entry| entry.1).chain(strings.iter().map(|entry| entry.1));
+    codes.zip(0..).for_each(|(code, rank)| ranks[code as usize] = rank);
+    encode_column(output, &BuiltColumn { parts, numbers, strings, ranks }, document_count, rows)
+}
+
+struct BuiltColumn<'a> {
+    parts: &'a [Part<'a, ColumnBuilder>],
+    /// Both ascend, and have the source code of each value.
+    numbers: Vec<(Number, u32)>,
+    strings: Vec<(ColumnValue<'a>, u32)>,
+    /// For each source code, its index in the concatenation of `numbers` and `strings`.
+    ranks: Vec<u32>,
+}
+
+impl EntrySource for BuiltColumn<'_> {
+    fn estimate_entry_count(&self) -> usize {
+        self.parts.iter().map(|(column, _)| column.entries.len()).sum()
+    }
+
+    fn visit_entries(&self, mut visit: impl FnMut(u32, u32)) {
+        for ((column, translation), offset) in
+            self.parts.iter().zip(iterate_code_offsets(self.parts))
+        {
+            for entries in column.entries.chunks(ENTRIES_PER_YIELD) {
+                yield_core();
+                for &(ordinal, code) in entries {
+                    let code = code + offset * u32::from(code >= FIRST_VALUE_CODE);
+                    visit(translation.translate_ordinal(ordinal), code);
+                }
+            }
+        }
+    }
+}
+
+impl ValueSource for BuiltColumn<'_> {
+    fn get_code_count(&self) -> usize {
+        self.ranks.len()
+    }
+
+    fn get_value(&self, source_code: u32) -> ColumnValue<'_> {
+        let rank = self.ranks[source_code as usize] as usize;
+        match self.numbers.get(rank) {
+            Some(&(number, _)) => ColumnValue::from_number(number),
+            None => self.strings[rank - self.numbers.len()].0,
+        }
+    }
+
+    fn iterate_values(
+        &self,
+        is_used: impl Fn(u32) -> bool + Copy,
+    ) -> impl Iterator<Item = (u32, ColumnValue<'_>)> {
+        let numbers =
+            self.numbers.iter().map(|&(number, code)| (ColumnValue::from_number(number), code));
+        let values = numbers.merge(self.strings.iter().copied());
+        values.map(|(value, code)| (code, value)).filter(move |&(code, _)| is_used(code))
+    }
+}
