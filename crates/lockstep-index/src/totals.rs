@@ -117,8 +117,15 @@ impl TotalsDelta {
         iterate_fields(document).for_each(|field| self.count_field(field.key, sign));
     }
 
+    /// With `keeps_fields`, both documents must have the same keys, which are then not read.
+    pub fn count_replacement(&mut self, [old, new]: [&str; 2], keeps_fields: bool) {
+        let count = if keeps_fields { Self::count_content } else { Self::count_document };
+        count(self, new, 1);
+        count(self, old, -1);
+    }
+
     /// Like `count_document`, but leaves the field counts unchanged.
-    pub fn count_content(&mut self, document: &str, sign: i64) {
+    fn count_content(&mut self, document: &str, sign: i64) {
         add_product(&mut self.hash_sum, XxHash3_128::oneshot(document.as_bytes()), sign);
         self.document_bytes += sign * document.len() as i64;
         self.size_class_counts[(document.len() as u32 | 1).ilog2() as usize] += sign;

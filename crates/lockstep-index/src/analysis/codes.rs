@@ -11,6 +11,7 @@ use compact_str::CompactString;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
+use super::tokens::push_short_text;
 use super::{Gap, Namespace, Token, TokenKind, TokenList};
 
 /// Shorter suffixes and prefixes of a part number match too many values to be useful.
@@ -57,8 +58,23 @@ pub fn create_code<'a>(pieces: impl Iterator<Item = &'a str>) -> (CompactString,
     (code, false)
 }
 
+/// Whether [`canonicalize_code`] changes `code`. No branch depends on its bytes.
+#[inline]
+fn has_leading_zeros(code: &str) -> bool {
+    let (mut has_zeros, mut is_inside_number, mut follows_zero) = (false, false, false);
+    for byte in code.bytes() {
+        has_zeros |= follows_zero & byte.is_ascii_digit();
+        follows_zero = (byte == b'0') & !is_inside_number;
+        is_inside_number = byte.is_ascii_digit();
+    }
+    has_zeros
+}
+
 /// Removes the leading zeros of each run of digits in `code`. A run of only zeros becomes `0`.
 pub fn canonicalize_code(code: &str) -> CompactString {
+    if !has_leading_zeros(code) {
+        return code.into();
+    }
     let (bytes, mut canonical) = (code.as_bytes(), CompactString::default());
     let (mut copied_end, mut is_inside_number) = (0, false);
     for (index, &byte) in bytes.iter().enumerate() {
@@ -230,6 +246,15 @@ pub fn visit_codes(
     let mut group_starts = SmallVec::<[usize; 16]>::new();
     buffer.clear();
     for token in tokens.iter() {
+        let is_one_group = match token.kind {
+            TokenKind::Number => token.text.bytes().all(|byte| byte.is_ascii_digit()),
+            _ => token.text.bytes().all(|byte| byte.is_ascii_lowercase()),
+        };
+        if is_one_group {
+            group_starts.push(buffer.len());
+            push_short_text(buffer, token.text);
+            continue;
+        }
         // A token may have several groups, as `1.25` and a word with `nonSeparatorTokens` do.
         let mut previous_class = None;
         for character in token.text.chars() {
@@ -265,13 +290,15 @@ pub(super) fn visit_code_terms(
         if start == 0 {
             let term = WholeCodeTerm::new(code, &text[first.start..last.end]);
             visit(Namespace::Codes, term.as_str());
-            if term.get_canonical_form() != code {
+            if term.get_canonical_form().len() != code.len() {
                 visit(Namespace::Codes, code);
             }
         } else {
             visit(Namespace::PartialCodes, code);
-            let canonical = canonicalize_code(code);
-            if (MIN_PARTIAL_KEY_BYTES..code.len()).contains(&canonical.len()) {
+            if has_leading_zeros(code)
+                && let canonical = canonicalize_code(code)
+                && canonical.len() >= MIN_PARTIAL_KEY_BYTES
+            {
                 visit(Namespace::PartialCodes, &canonical);
             }
         }

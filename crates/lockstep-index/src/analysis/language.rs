@@ -1,5 +1,6 @@
 //! English plurals, which every index matches, and the stems and compounds of `localizedAttributes`.
 
+use super::tokens::push_short_text;
 use std::borrow::Cow;
 
 use charabia::segmenter::{GermanSegmenter, Segmenter};
@@ -64,9 +65,9 @@ pub(super) fn push_inflection_free(word: &str, output: &mut String) {
         _ => word,
     };
     match word.as_bytes() {
-        [.., b'e'] if is_long(word) => output.push_str(&word[..word.len() - 1]),
+        [.., b'e'] if is_long(word) => push_short_text(output, &word[..word.len() - 1]),
         [.., b'y'] if is_long(word) => output.extend([&word[..word.len() - 1], "i"]),
-        _ => output.push_str(word),
+        _ => push_short_text(output, word),
     }
 }
 

@@ -44,6 +44,6 @@ pub use terms::{
     Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants,
     write_code_pair_key, write_pair_key, write_title_key,
 };
-pub(crate) use terms::{PAIR_SEPARATOR, count_title_words, visit_terms};
+pub(crate) use terms::{PAIR_SEPARATOR, TermVisitor, count_title_words, visit_terms};
 pub use tokenizer::{Tokenizer, TokenizerOptions};
-pub use tokens::{Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList};
+pub use tokens::{Gap, MAX_WORD_BYTES, Token, TokenKind, TokenList, WordWindow};

@@ -9,6 +9,7 @@ use super::codes::{CODE_END, encode_hash, is_code_token, may_be_text, visit_code
 use super::language::push_inflection_free;
 use super::markup::decode_entities;
 use super::numbers::RESPELLED_SUFFIX;
+use super::tokens::{WordWindow, push_short_text};
 use super::{Gap, Language, MAX_WORD_BYTES, Token, TokenKind, TokenList};
 
 pub(crate) const PAIR_SEPARATOR: char = ' ';
@@ -160,7 +161,10 @@ fn split_mixed_number(token: Token<'_>) -> Option<(&str, &str)> {
 
 pub fn write_title_key<'a>(words: impl Iterator<Item = &'a str>, key: &mut String) {
     let start = key.len();
-    words.for_each(|word| key.extend([word, " "]));
+    for word in words {
+        push_short_text(key, word);
+        key.push(' ');
+    }
     let hash = XxHash3_64::oneshot(&key.as_bytes()[start..]);
     key.truncate(start);
     key.extend(encode_hash(hash, TITLE_KEY_LENGTH));
@@ -253,25 +257,74 @@ fn join_size_digits(tokens: &TokenList, index: usize) -> Option<(String, usize)>
     Some(([width.text, ratio.text, diameter.text].concat(), token_count))
 }
 
-/// Calls `visit` with each term of `text`, whose tokens are `tokens`. The last argument is a
-/// word's position, counted from `first_position`, and otherwise zero. Returns the last position.
+pub(crate) trait TermVisitor {
+    /// `position` is zero unless the term is a word.
+    fn visit_term(&mut self, namespace: Namespace, term: &str, position: u32);
+
+    fn visit_word(&mut self, WordWindow { bytes, length }: WordWindow<'_>, position: u32) {
+        let word = str::from_utf8(&bytes[..length]).expect("a token is UTF-8");
+        self.visit_term(Namespace::Words, word, position);
+    }
+}
+
+impl<Visit: FnMut(Namespace, &str, u32)> TermVisitor for Visit {
+    fn visit_term(&mut self, namespace: Namespace, term: &str, position: u32) {
+        self(namespace, term, position);
+    }
+}
+
+/// Returns the left token of the next pair after the tokens at `indexes`. It was `previous` before them.
+fn find_left_token<'a>(
+    tokens: &'a TokenList,
+    indexes: std::ops::Range<usize>,
+    previous: Option<Token<'a>>,
+) -> Option<Token<'a>> {
+    for index in indexes.rev() {
+        let token = tokens.get(index)?;
+        if is_counted(tokens, index, token) {
+            return Some(token);
+        } else if token.gap == Gap::Hard {
+            return None;
+        }
+    }
+    previous
+}
+
+/// Passes each term of `text`, whose tokens are `tokens`, to `visitor`. Positions count from
+/// `first_position`. Returns the last position.
 #[inline]
 pub(crate) fn visit_terms(
     (text, tokens): (&str, &TokenList),
     (kind, languages): (ValueKind, &[Language]),
     first_position: u32,
     key: &mut String,
-    mut visit: impl FnMut(Namespace, &str, u32),
+    visitor: &mut impl TermVisitor,
 ) -> u32 {
-    let (mut position, mut previous) = (first_position, None);
+    let Some(first_token) = tokens.get(0) else { return first_position };
+    let mut position = first_position.wrapping_sub(first_token.position_increment);
+    let (mut next_index, mut previous) = (0, None::<Token>);
     let (is_part_number, is_text) = match kind {
         ValueKind::PartNumber => (true, false),
         ValueKind::NamedPartNumber => (true, may_be_text(text, tokens)),
         ValueKind::TextAndPartNumber => (true, true),
         ValueKind::Text | ValueKind::Title | ValueKind::Scalar => (false, true),
     };
-    for (index, token) in tokens.iter().enumerate() {
-        position += if index == 0 { 0 } else { token.position_increment };
+    // Such a word has no other term, unless it forms a pair with a number.
+    let has_plain_words = is_text && kind != ValueKind::Title && languages.is_empty();
+    loop {
+        let start = next_index;
+        if has_plain_words && previous.is_none_or(|left| left.kind != TokenKind::Number) {
+            next_index = tokens.visit_short_words(start, |word, gap| {
+                position = position.wrapping_add(tokens.get_position_increment(gap));
+                visitor.visit_word(word, position);
+            });
+        }
+        let index = next_index;
+        let Some(token) = tokens.get(index) else { break };
+        previous = find_left_token(tokens, start..index, previous);
+        (position, next_index) = (position.wrapping_add(token.position_increment), index + 1);
+        let mut visit =
+            |namespace, term: &str, position| visitor.visit_term(namespace, term, position);
         if !is_text {
             if token.kind == TokenKind::Word
                 && token.text.len() >= MIN_PART_NUMBER_WORD_BYTES
@@ -306,14 +359,14 @@ pub(crate) fn visit_terms(
             visit(Namespace::Pairs, key, 0);
         }
     }
-    if kind == ValueKind::Title && !tokens.is_empty() {
+    if kind == ValueKind::Title {
         key.clear();
         write_title_key(tokens.iter().map(|token| token.text), key);
-        visit(Namespace::Titles, key, 0);
+        visitor.visit_term(Namespace::Titles, key, 0);
     }
     if kind != ValueKind::Scalar {
         visit_code_terms((text, tokens), is_part_number, key, |namespace, term| {
-            visit(namespace, term, 0)
+            visitor.visit_term(namespace, term, 0)
         });
     }
     position

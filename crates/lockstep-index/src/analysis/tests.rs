@@ -120,7 +120,7 @@ fn tokens_of_any_text_are_ordered_ranges() {
                     (kind, &languages),
                     0,
                     &mut String::new(),
-                    |_, term, _| {
+                    &mut |_, term: &str, _| {
                         assert!(
                             (1..=MAX_WORD_BYTES).contains(&term.len()) && !term.contains('\0'),
                             "{text:?}"

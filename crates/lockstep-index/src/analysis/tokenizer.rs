@@ -104,6 +104,8 @@ impl Tokenizer {
             }
             None => self.tokenize_decoded(text, list),
         }
+        // Every word gets a `WordWindow`.
+        list.normalized.push_str(WINDOW_PADDING);
         if list.uses_stop_words {
             list.mark_stop_words(|word| self.0.stop_words.contains(word));
         }

@@ -1,5 +1,7 @@
 //! The tokens of a text.
 
+use lockstep_codec::encoding::append_short_bytes;
+
 use super::numbers::trim_decimal_zeros;
 
 /// Of a longer word or number, only this many bytes count.
@@ -43,8 +45,22 @@ impl Token<'_> {
     /// Whether the token is a decimal whose `text` differs from its `term`.
     #[inline]
     pub fn is_respelled(&self) -> bool {
-        self.text != self.term
+        !std::ptr::eq(self.text, self.term) && self.text != self.term
     }
+}
+
+/// A word and the bytes after it, so that it can be copied without a branch on its length.
+#[derive(Clone, Copy)]
+pub struct WordWindow<'a> {
+    pub bytes: &'a [u8; 16],
+    pub length: usize,
+}
+
+/// Like `push_str`, but faster for a few bytes.
+#[inline(always)]
+pub(super) fn push_short_text(output: &mut String, text: &str) {
+    // SAFETY: the call appends `text`, which is UTF-8.
+    append_short_bytes(unsafe { output.as_mut_vec() }, text.as_bytes());
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +113,24 @@ impl TokenList {
             #[inline(always)]
             |token| self.load_token(token),
         )
+    }
+
+    /// Calls `visit` with each word from token `index` on, until a token is no word or is longer than
+    /// a [`WordWindow`]. Returns the index of that token.
+    #[inline(always)]
+    pub(super) fn visit_short_words(
+        &self,
+        index: usize,
+        mut visit: impl FnMut(WordWindow<'_>, Gap),
+    ) -> usize {
+        let words = self.tokens[index..].iter().map_while(|token| {
+            let length = usize::from(token.text_length);
+            let bytes =
+                self.normalized.as_bytes().get(token.text_start as usize..)?.first_chunk()?;
+            (token.kind == TokenKind::Word && length <= bytes.len())
+                .then_some((WordWindow { bytes, length }, token.gap))
+        });
+        index + words.map(|(word, gap)| visit(word, gap)).count()
     }
 
     /// The stop words of a phrase skip positions, so a hard gap must then be wider than they are.

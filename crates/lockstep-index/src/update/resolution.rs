@@ -135,6 +135,7 @@ impl Resolution {
                 if let Some((address, stored)) = stored {
                     counts.deleted += 1;
                     counts.removed += i64::from(is_deletion);
+                    self.summary.totals.count_document(stored.json, -1);
                     let sequence = self.delete_document(index, address, stored, target.id_hash);
                     self.summary.totals.count_sequence(target.id_hash, sequence, -1);
                 }
@@ -144,7 +145,13 @@ impl Resolution {
             }
             (_, stored) => {
                 counts.removed += i64::from(is_deletion);
-                self.summary.totals.count_document(document, 1);
+                match stored {
+                    Some((_, stored)) => self
+                        .summary
+                        .totals
+                        .count_replacement([stored.json, document], result.keeps_fields),
+                    None => self.summary.totals.count_document(document, 1),
+                }
                 self.summary.totals.count_stamp(target.id_hash, &result.stamp, 1);
                 let row = target.row.unwrap_or(u32::MAX);
                 let mut new_document = NewDocument {
@@ -169,7 +176,7 @@ impl Resolution {
         }
     }
 
-    /// Returns the sequence of the document, which stays in the totals.
+    /// Returns the sequence of the document, which stays in the totals like its JSON.
     fn delete_document(
         &mut self,
         index: &IndexView,
@@ -177,7 +184,6 @@ impl Resolution {
         stored: StoredDocument,
         id_hash: u64,
     ) -> u64 {
-        self.summary.totals.count_document(stored.json, -1);
         self.summary.totals.count_stamp(id_hash, stored.stamp, -1);
         self.segments[address.segment_index].deleted_ordinals.push(address.ordinal);
         index.segments[address.segment_index].get_sequence(address.ordinal)
@@ -191,14 +197,9 @@ impl Resolution {
         (document, result): (&str, &WriteResult),
     ) {
         let totals = &mut self.summary.totals;
-        for (json, stamp, sign) in [(stored.json, stored.stamp, -1), (document, &result.stamp, 1)] {
-            totals.count_stamp(id_hash, stamp, sign);
-            if result.adds_fields {
-                totals.count_document(json, sign);
-            } else {
-                totals.count_content(json, sign);
-            }
-        }
+        totals.count_stamp(id_hash, stored.stamp, -1);
+        totals.count_stamp(id_hash, &result.stamp, 1);
+        totals.count_replacement([stored.json, document], !result.adds_fields);
         let patch = match index.segments[segment_index].patches.find_patch(ordinal) {
             Some(old_patch) => {
                 old_patch.clone_into(&mut self.patch);

@@ -174,6 +174,9 @@ impl<'a> Resolver<'a> {
         let skips_creation = change.get_upload().is_some_and(|upload| upload.skip_creation);
         for rows in rows.chunks(PREFETCH_BATCH_LENGTH) {
             yield_core();
+            if let Some(upload) = change.get_upload() {
+                rows.iter().for_each(|&row| upload.payload.documents.prefetch_record(row));
+            }
             let id_hashes = Vec::from_iter(
                 rows.iter().map(|&row| hash_document_id(change.read_id(row, converter))),
             );

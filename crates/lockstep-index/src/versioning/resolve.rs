@@ -19,6 +19,12 @@ use crate::{
     iterate_fields, push_field, visit_changed_fields,
 };
 
+/// How a document differs from a stored one whose keys it starts with.
+struct FieldChange {
+    adds_fields: bool,
+    changes_text: bool,
+}
+
 impl WriteRules<'_> {
     /// Applies at least one write to the document with `id`.
     pub fn resolve_write(
@@ -29,7 +35,7 @@ impl WriteRules<'_> {
         result: &mut WriteResult,
     ) -> Result<Decision, ApiError> {
         result.stamp.clear();
-        result.floor_condition = None;
+        (result.floor_condition, result.keeps_fields) = (None, false);
         (result.is_applied, result.is_outdated, result.is_verbatim) = (true, false, false);
         match (stored, writes, &self.versions) {
             (_, [Write { action: Action::Delete, .. }], None) => {
@@ -95,10 +101,12 @@ impl WriteRules<'_> {
         if has_same_stamp && document == stored.json {
             return Ok(Decision::Skip);
         }
-        let adds_fields =
-            self.collect_changed_fields(stored.json, document, &mut result.changed_fields);
-        result.adds_fields = adds_fields == Some(true);
-        Ok(if adds_fields.is_some() { Decision::Patch } else { Decision::Rewrite })
+        let change = self.collect_changed_fields(stored.json, document, &mut result.changed_fields);
+        let Some(FieldChange { adds_fields, changes_text }) = change else {
+            return Ok(Decision::Rewrite);
+        };
+        (result.adds_fields, result.keeps_fields) = (adds_fields, !adds_fields);
+        Ok(if changes_text { Decision::Rewrite } else { Decision::Patch })
     }
 
     /// Handles a row of a price list: an update without a version that needs no dotted path and
@@ -122,6 +130,7 @@ impl WriteRules<'_> {
         if !is_plain || self.has_dotted_keys && has_dotted_key(stored) {
             return None;
         }
+        result.keeps_fields = true;
         Some(match changed_fields.as_str() {
             "{}" => Decision::Skip,
             _ if changes_text => Decision::Rewrite,
@@ -313,23 +322,27 @@ impl WriteRules<'_> {
         Err(ApiError::new(ErrorCode::InvalidDocumentUpdate, message))
     }
 
-    /// Writes the patch from `stored` to `document`, and returns whether it adds fields. Returns
-    /// `None` if the overlay cannot hold the change.
+    /// Writes the patch from `stored` to `document`, unless it changes text. Returns `None` if
+    /// `document` lacks a key or has another order.
     fn collect_changed_fields(
         &self,
         stored: &str,
         document: &str,
         patch: &mut String,
-    ) -> Option<bool> {
+    ) -> Option<FieldChange> {
         "{}".clone_into(patch);
-        let (mut adds_fields, mut has_dotted_keys) = (false, self.has_dotted_keys);
+        let (mut adds_fields, mut changes_text) = (false, false);
+        let mut has_dotted_keys = self.has_dotted_keys;
         let is_patchable = visit_changed_fields(stored, document, |field, old_value| {
             adds_fields |= old_value.is_none();
-            has_dotted_keys |= field.key.contains('.');
-            push_field(patch, field);
-            !self.changes_text(field, old_value)
+            changes_text = changes_text || self.changes_text(field, old_value);
+            if !changes_text {
+                has_dotted_keys |= field.key.contains('.');
+                push_field(patch, field);
+            }
+            true
         });
-        if is_patchable && has_dotted_keys && has_dotted_key(document) {
+        if is_patchable && !changes_text && has_dotted_keys && has_dotted_key(document) {
             // The keys `a` and `a.b` feed the same columns, and the overlay replaces whole columns.
             let changed = std::mem::replace(patch, "{}".to_owned());
             let names: std::collections::HashSet<_> =
@@ -338,7 +351,7 @@ impl WriteRules<'_> {
                 .filter(|field| names.contains(get_top_level_name(field.key)));
             related.for_each(|field| push_field(patch, field));
         }
-        is_patchable.then_some(adds_fields)
+        is_patchable.then_some(FieldChange { adds_fields, changes_text })
     }
 }
 

@@ -66,6 +66,8 @@ pub(crate) struct WriteResult {
     pub changed_fields: String,
     /// Whether `changed_fields` has a key that the stored document lacks.
     pub adds_fields: bool,
+    /// `true` promises that the new document has the keys of the stored one.
+    pub keeps_fields: bool,
     pub stamp: Vec<u8>,
     pub newest_version: WriteVersion,
     /// Whether some field of the writes was taken, whatever its stored value.

@@ -55,7 +55,7 @@ pub(crate) fn find_string_end(bytes: &[u8], mut offset: usize) -> Option<(usize,
 }
 
 /// Returns the end of the JSON number at `start`, if it is well formed and finite as an `f64`.
-#[inline]
+#[inline(always)]
 fn find_number_end(text: &str, start: usize) -> Option<usize> {
     let bytes = text.as_bytes();
     let skip_digits = |offset: usize| {
@@ -147,6 +147,7 @@ struct Parser<'a> {
 }
 
 impl Parser<'_> {
+    #[cold]
     fn create_error(&self, message: impl Into<String>) -> SyntaxError {
         SyntaxError::new(self.offset, message)
     }
@@ -165,13 +166,14 @@ impl Parser<'_> {
         }
     }
 
+    #[inline(never)]
     fn flush_input(&mut self) {
         self.output.push_str(&self.input[self.copied_offset..self.offset]);
         self.copied_offset = self.offset;
     }
 
     /// Drops whitespace and returns the next byte.
-    #[inline]
+    #[inline(always)]
     fn peek_token(&mut self) -> Option<u8> {
         let bytes = self.input.as_bytes();
         if *bytes.get(self.offset)? <= b' ' {
@@ -184,14 +186,14 @@ impl Parser<'_> {
         bytes.get(self.offset).copied()
     }
 
-    #[inline]
+    #[inline(always)]
     fn consume_token(&mut self, expected: u8) -> bool {
         let is_present = self.peek_token() == Some(expected);
         self.offset += usize::from(is_present);
         is_present
     }
 
-    #[inline]
+    #[inline(always)]
     fn parse_string(&mut self) -> Result<(), SyntaxError> {
         let (quote_offset, has_escapes) =
             find_string_end(self.input.as_bytes(), self.offset + 1)
@@ -203,6 +205,7 @@ impl Parser<'_> {
         Ok(())
     }
 
+    #[inline(never)]
     fn rewrite_string(&mut self, end: usize) -> Result<(), SyntaxError> {
         let canonical = serde_json::from_str::<String>(&self.input[self.offset..end])
             .and_then(|content| serde_json::to_string(&content))
@@ -213,7 +216,7 @@ impl Parser<'_> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn parse_value(&mut self, depth: usize, path_bytes: usize) -> Result<(), SyntaxError> {
         match self.peek_token() {
             Some(b'"') => return self.parse_string(),

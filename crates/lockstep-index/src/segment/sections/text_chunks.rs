@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
 
+use parking_lot::Mutex;
+
 use crate::Flattener;
 use crate::parallel::{map_in_parallel, split_range, yield_periodically};
 use crate::scalars::ScalarRules;
@@ -13,7 +15,7 @@ use crate::text::{TextBuilder, TextRun};
 /// Bounds on the JSON that one thread is expected to tokenize at a time. Its terms should fit in
 /// the L2 cache.
 const MIN_CHUNK_BYTES: usize = 256 << 10;
-const MAX_CHUNK_BYTES: usize = 2 << 20;
+const MAX_CHUNK_BYTES: usize = 1 << 20;
 
 /// A chunk ends early at this many occurrences, which is several times those of ordinary text.
 const MAX_CHUNK_OCCURRENCE_COUNT: usize = 1 << 20;
@@ -30,49 +32,60 @@ enum Chunk {
 }
 
 /// The chunks that have not been returned yet, in order.
-pub(super) struct ChunkQueue(VecDeque<Chunk>);
+pub(super) struct ChunkQueue<'a> {
+    chunks: VecDeque<Chunk>,
+    /// Their buffers have the capacity for a chunk, and are in the cache.
+    idle_builders: Mutex<Vec<TextBuilder<'a>>>,
+}
 
 fn create_chunks(ordinals: Range<u32>, length: u32) -> impl Iterator<Item = Chunk> {
     split_range(ordinals, length).into_iter().map(|ordinals| Chunk::Pending { ordinals, weight: 1 })
 }
 
-impl ChunkQueue {
+impl<'a> ChunkQueue<'a> {
     pub fn new(source: &impl DocumentSource) -> Self {
         let min_length = source.estimate_document_count(MIN_CHUNK_BYTES);
         let max_length = min_length * (MAX_CHUNK_BYTES / MIN_CHUNK_BYTES) as u32;
         let length = (source.document_count() / 16).clamp(min_length, max_length);
-        Self(create_chunks(0..source.document_count(), length).collect())
+        let chunks = create_chunks(0..source.document_count(), length).collect();
+        Self { chunks, idle_builders: Mutex::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.chunks.is_empty()
     }
 
     /// Runs one step, and returns the runs that no pending chunk precedes.
     pub fn tokenize_chunks(
         &mut self,
-        builder: SegmentBuilder,
+        SegmentBuilder { schema, primary_key, .. }: SegmentBuilder<'a>,
         source: &impl DocumentSource,
     ) -> Vec<TextRun> {
         // Tokenized chunks weigh too, which bounds those that wait for an earlier one.
         let mut step_weight = 0;
-        let fitting = self.0.iter().take_while(|chunk| {
+        let fitting = self.chunks.iter().take_while(|chunk| {
             step_weight += if let Chunk::Pending { weight, .. } = chunk { *weight } else { 1 };
             step_weight <= MAX_STEP_WEIGHT
         });
-        let step = Vec::from_iter(self.0.drain(..fitting.count().max(1)));
+        let step = Vec::from_iter(self.chunks.drain(..fitting.count().max(1)));
         let Ok(results) = map_in_parallel(step, |chunk| {
             Ok::<_, Infallible>(match chunk {
                 Chunk::Pending { ordinals, weight } => {
-                    tokenize_chunk(builder, source, ordinals, weight)
+                    let idle_builder = self.idle_builders.lock().pop();
+                    let mut builder = idle_builder
+                        .unwrap_or_else(|| TextBuilder::new(&schema.settings, &schema.tokenizer));
+                    let scalars = ScalarRules::new(&schema.settings, primary_key);
+                    let chunks = tokenize_chunk((&mut builder, scalars), source, ordinals, weight);
+                    self.idle_builders.lock().extend((weight == 1).then_some(builder));
+                    chunks
                 }
                 tokenized => vec![tokenized],
             })
         });
-        results.into_iter().flatten().rev().for_each(|chunk| self.0.push_front(chunk));
+        results.into_iter().flatten().rev().for_each(|chunk| self.chunks.push_front(chunk));
         let mut runs = Vec::new();
         while let Some(Chunk::Tokenized(run)) =
-            self.0.pop_front_if(|chunk| matches!(chunk, Chunk::Tokenized(_)))
+            self.chunks.pop_front_if(|chunk| matches!(chunk, Chunk::Tokenized(_)))
         {
             runs.push(*run);
         }
@@ -82,14 +95,12 @@ impl ChunkQueue {
 
 /// Tokenizes a prefix of `ordinals`, and returns it with new chunks for the rest.
 fn tokenize_chunk(
-    SegmentBuilder { schema, primary_key, .. }: SegmentBuilder,
+    (builder, scalars): (&mut TextBuilder, Option<ScalarRules>),
     source: &impl DocumentSource,
     ordinals: Range<u32>,
     weight: usize,
 ) -> Vec<Chunk> {
-    let mut builder = TextBuilder::new(&schema.settings, &schema.tokenizer);
     let (mut flattener, buffers) = (Flattener::new(), &mut ReadBuffers::default());
-    let scalars = ScalarRules::new(&schema.settings, primary_key);
     let (mut end, mut large_chunk) = (ordinals.start, None);
     while end < ordinals.end && builder.count_occurrences() < MAX_CHUNK_OCCURRENCE_COUNT {
         yield_periodically(end as usize);
@@ -108,6 +119,6 @@ fn tokenize_chunk(
     let rest = end + u32::from(large_chunk.is_some())..ordinals.end;
     // The rest is divided among the threads, in chunks no shorter than the one that was full.
     let length = (end - ordinals.start).max(rest.len().div_ceil(MAX_STEP_WEIGHT) as u32).max(1);
-    let run = (end > ordinals.start).then(|| Chunk::Tokenized(Box::new(builder.finish())));
+    let run = (end > ordinals.start).then(|| Chunk::Tokenized(Box::new(builder.take_run())));
     run.into_iter().chain(large_chunk).chain(create_chunks(rest, length)).collect()
 }

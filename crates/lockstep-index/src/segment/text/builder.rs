@@ -6,9 +6,10 @@ use foldhash::HashMap;
 use super::runs::RunWriter;
 use super::{Field, Occurrence, TextRun};
 use crate::analysis::{
-    ANY_KEY_SUFFIX, Gap, Language, Namespace, TokenKind, TokenList, Tokenizer, ValueKind,
-    classify_title_length, count_title_words, create_path_suffix_term, ends_with_part_number_name,
-    find_fallback_title, get_field_name, get_title_priority, has_part_number_name, visit_terms,
+    ANY_KEY_SUFFIX, Gap, Language, Namespace, TermVisitor, TokenKind, TokenList, Tokenizer,
+    ValueKind, WordWindow, classify_title_length, count_title_words, create_path_suffix_term,
+    ends_with_part_number_name, find_fallback_title, get_field_name, get_title_priority,
+    has_part_number_name, visit_terms,
 };
 use crate::{FlatField, FlatValue, IndexView, Settings};
 
@@ -58,6 +59,25 @@ fn get_value_text(value: FlatValue<'_>) -> Option<&str> {
         FlatValue::String(text) | FlatValue::Number(text) => Some(text),
         FlatValue::Bool(value) => Some(if value { "true" } else { "false" }),
         FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => None,
+    }
+}
+
+/// Adds the terms of one value to a run.
+struct ValueWriter<'a> {
+    run: &'a mut RunWriter,
+    ordinal: u32,
+    field: u32,
+}
+
+impl TermVisitor for ValueWriter<'_> {
+    fn visit_term(&mut self, namespace: Namespace, term: &str, position: u32) {
+        let occurrence = Occurrence { ordinal: self.ordinal, field: self.field, position };
+        self.run.add_occurrence(namespace, term.as_bytes(), occurrence);
+    }
+
+    #[inline(always)]
+    fn visit_word(&mut self, word: WordWindow<'_>, position: u32) {
+        self.run.add_word(word, Occurrence { ordinal: self.ordinal, field: self.field, position });
     }
 }
 
@@ -113,7 +133,7 @@ impl<'a> TextBuilder<'a> {
                 self.attributes[index].get_term_rules(value.value, true),
                 0,
                 &mut self.key,
-                |namespace, text, position| {
+                &mut |namespace, text: &str, position| {
                     terms.push(ValueTerm { namespace, text: text.into(), position })
                 },
             );
@@ -163,8 +183,17 @@ impl<'a> TextBuilder<'a> {
         self.run.record_count
     }
 
-    pub fn finish(self) -> TextRun {
-        self.run.finish(self.fields, self.document_count)
+    pub fn finish(mut self) -> TextRun {
+        self.take_run()
+    }
+
+    /// Returns the documents so far. The builder starts again, and keeps its buffers.
+    pub fn take_run(&mut self) -> TextRun {
+        self.paths.clear();
+        self.attribute_indexes.clear();
+        self.attributes.clear();
+        let fields = std::mem::take(&mut self.fields);
+        self.run.take_run(fields, std::mem::take(&mut self.document_count))
     }
 
     /// Whether `text`, which `self.tokens` holds, has a word that is not part of a code or a URL.
@@ -247,13 +276,7 @@ impl<'a> TextBuilder<'a> {
             attribute.get_term_rules(value, title_length > 0),
             first_position,
             &mut self.key,
-            |namespace, term, position| {
-                run.add_occurrence(
-                    namespace,
-                    term.as_bytes(),
-                    Occurrence { ordinal, field, position },
-                )
-            },
+            &mut ValueWriter { run, ordinal, field },
         );
         attribute.last_value = (document_number, last_position, is_single);
         field

@@ -8,6 +8,7 @@ use lockstep_codec::encoding::{
 };
 
 use super::Occurrence;
+use crate::analysis::WordWindow;
 use crate::parallel::yield_core;
 
 /// A reader may load this many bytes from any offset within the records.
@@ -15,6 +16,8 @@ pub(super) const PADDING_BYTES: usize = 16;
 
 /// Each record's offset depends on the previous record, so a cache miss would stall the reader.
 const PREFETCH_BYTES: usize = 1024;
+
+const MAX_REUSED_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct RecordWriter {
@@ -40,6 +43,41 @@ impl RecordWriter {
             }
         }
         self.record_count += 1;
+    }
+
+    /// Like [`Self::append_record`], with a fixed number of stores for nearly every word.
+    #[inline(always)]
+    pub fn append_word(
+        &mut self,
+        WordWindow { bytes, length }: WordWindow<'_>,
+        occurrence: Occurrence,
+    ) {
+        let Occurrence { ordinal, field, position } = occurrence;
+        let distance = ordinal - self.last_ordinal;
+        if distance | field | position >= 0x80 {
+            return self.append_large_values(&bytes[..length], occurrence);
+        }
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; 20]);
+        let record = &mut self.bytes[start..start + 20];
+        record[..16].copy_from_slice(bytes);
+        record[0] = (length - 1) as u8;
+        let values = distance | field << 8 | position << 16;
+        record[length..length + 4].copy_from_slice(&values.to_le_bytes());
+        self.bytes.truncate(start + length + 3);
+        (self.last_ordinal, self.record_count) = (ordinal, self.record_count + 1);
+    }
+
+    #[inline(never)]
+    fn append_large_values(&mut self, term: &[u8], occurrence: Occurrence) {
+        self.append_record(term, occurrence);
+    }
+
+    /// Keeps an ordinary capacity.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(MAX_REUSED_BYTES);
+        (self.record_count, self.last_ordinal) = (0, 0);
     }
 }
 

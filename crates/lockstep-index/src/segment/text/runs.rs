@@ -11,7 +11,7 @@ use super::section_writer::write_section;
 use super::shard_writer::ShardWriter;
 use super::term_sort::visit_sorted_terms;
 use super::{Field, Occurrence};
-use crate::analysis::Namespace;
+use crate::analysis::{Namespace, WordWindow};
 
 /// The heap that sorting and writing a shard takes.
 const SHARD_BYTES_PER_RECORD: usize = 32;
@@ -29,28 +29,48 @@ impl RunWriter {
         Self { shard_indexes: Box::new([0; SHARD_COUNT]), shards: Vec::new(), record_count: 0 }
     }
 
-    /// Ordinals must not decrease. `term` is not empty.
+    /// Counts a record, and returns the writer of its shard.
     #[inline(always)]
-    pub fn add_occurrence(&mut self, namespace: Namespace, term: &[u8], occurrence: Occurrence) {
-        let number = get_shard_number(namespace, term[0]);
+    fn begin_record(&mut self, namespace: Namespace, first_byte: u8) -> &mut RecordWriter {
+        let number = get_shard_number(namespace, first_byte);
         if self.shard_indexes[number] == 0 {
+            std::hint::cold_path();
             self.shards.push((number, RecordWriter::default()));
             self.shard_indexes[number] = self.shards.len() as u16;
         }
-        let (_, records) = &mut self.shards[usize::from(self.shard_indexes[number] - 1)];
-        records.append_record(&term[..term.len().min(MAX_TERM_BYTES)], occurrence);
         self.record_count += 1;
+        &mut self.shards[usize::from(self.shard_indexes[number] - 1)].1
     }
 
-    pub fn finish(self, fields: Vec<Field>, document_count: u32) -> TextRun {
+    /// Ordinals must not decrease. `term` is not empty.
+    #[inline(always)]
+    pub fn add_occurrence(&mut self, namespace: Namespace, term: &[u8], occurrence: Occurrence) {
+        self.begin_record(namespace, term[0])
+            .append_record(&term[..term.len().min(MAX_TERM_BYTES)], occurrence);
+    }
+
+    #[inline(always)]
+    pub fn add_word(&mut self, word: WordWindow<'_>, occurrence: Occurrence) {
+        self.begin_record(Namespace::Words, word.bytes[0]).append_word(word, occurrence);
+    }
+
+    /// Leaves the writer empty.
+    pub fn take_run(&mut self, fields: Vec<Field>, document_count: u32) -> TextRun {
         let length: usize = self.shards.iter().map(|(_, records)| records.bytes.len()).sum();
         let mut bytes = Vec::with_capacity(length + PADDING_BYTES);
-        let shards = Vec::from_iter(self.shards.into_iter().map(|(number, records)| {
-            let offset = bytes.len();
+        let used_shards = self.shards.iter_mut().filter(|(_, records)| records.record_count > 0);
+        let shards = Vec::from_iter(used_shards.map(|(number, records)| {
+            let shard = RunShard {
+                number: *number,
+                offset: bytes.len(),
+                record_count: records.record_count,
+            };
             bytes.extend_from_slice(&records.bytes);
-            RunShard { number, offset, record_count: records.record_count }
+            records.clear();
+            shard
         }));
         bytes.extend_from_slice(&[0; PADDING_BYTES]);
+        self.record_count = 0;
         TextRun { document_count, fields, shards, bytes }
     }
 }

@@ -9,8 +9,9 @@ use std::hint::select_unpredictable;
 use lockstep_codec::encoding::prefetch_line;
 
 use super::Occurrence;
+use super::occurrence::convert_counts_to_offsets;
 use super::records::Records;
-use crate::parallel::{sort_by_unique_key, yield_core};
+use crate::parallel::yield_core;
 
 /// The cache fits in the level 2 cache of a core.
 const MAX_CACHE_LENGTH: usize = 1 << 15;
@@ -68,6 +69,17 @@ impl TermTable {
         &tail[1..=usize::from(tail[0])]
     }
 
+    /// Starts to load the tail of a later one of `keys`, and the offset of a still later one.
+    #[inline]
+    fn prefetch_tails(&self, keys: &[TermKey]) {
+        let get_id = |index: usize| {
+            keys.get(index).filter(|&&key| has_full_head(key)).map(|&key| key as u32 as usize)
+        };
+        get_id(PREFETCH_DISTANCE).inspect(|&id| prefetch_line(&self.tail_offsets, id));
+        get_id(PREFETCH_DISTANCE / 2)
+            .inspect(|&id| prefetch_line(&self.tails, self.tail_offsets[id] as usize));
+    }
+
     /// The suffix is `bytes[..length]`.
     #[inline(always)]
     fn begin_lookup<'a>(&self, bytes: &'a [u8], length: usize) -> Lookup<'a> {
@@ -119,8 +131,8 @@ impl TermTable {
     /// Returns the keys in the order of their terms, and equal terms by identifier.
     fn sort_keys(&mut self) -> Vec<TermKey> {
         let mut keys = std::mem::take(&mut self.keys);
-        keys.swap_remove(0);
-        sort_by_unique_key(&mut keys, |&key| key);
+        keys.remove(0);
+        sort_by_heads(&mut keys, &mut Vec::new(), 0);
         yield_core();
         if !self.tails.is_empty() {
             let has_tie = |left: &TermKey, right: &TermKey| {
@@ -131,6 +143,38 @@ impl TermTable {
             }
         }
         keys
+    }
+}
+
+/// Sorts `keys`, whose identifiers ascend and whose first `depth` bytes are equal, by a radix sort.
+fn sort_by_heads(keys: &mut [TermKey], buffer: &mut Vec<TermKey>, depth: usize) {
+    const MIN_RADIX_LENGTH: usize = 192;
+    const KEYS_PER_YIELD: usize = 1 << 15;
+    if keys.len() < MIN_RADIX_LENGTH || depth == HEAD_BYTES {
+        return keys.sort_unstable();
+    }
+    let byte_offset = if cfg!(target_endian = "big") { depth } else { 15 - depth };
+    let get_byte = |key: &TermKey| usize::from(bytemuck::bytes_of(key)[byte_offset]);
+    let mut offsets = [0; 256];
+    buffer.clear();
+    buffer.reserve_exact(keys.len());
+    for keys in keys.chunks(KEYS_PER_YIELD) {
+        yield_core();
+        keys.iter().for_each(|key| offsets[get_byte(key)] += 1);
+        buffer.extend_from_slice(keys);
+    }
+    convert_counts_to_offsets(&mut offsets);
+    for sources in buffer.chunks(KEYS_PER_YIELD) {
+        yield_core();
+        for key in sources {
+            let offset = &mut offsets[get_byte(key)];
+            keys[*offset as usize] = *key;
+            *offset += 1;
+        }
+    }
+    // The terms with a zero at `depth` have ended, and are equal.
+    for bounds in offsets.windows(2).filter(|bounds| bounds[1] - bounds[0] > 1) {
+        sort_by_heads(&mut keys[bounds[0] as usize..bounds[1] as usize], buffer, depth + 1);
     }
 }
 
@@ -162,7 +206,9 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
     let mut counters = vec![0_u32; table.keys.len()];
     ids.iter().for_each(|&id| counters[id as usize] += 1);
     let (keys, mut total) = (table.sort_keys(), 0);
-    let ends = Vec::from_iter(keys.iter().map(|&key| {
+    let ends = Vec::from_iter(keys.iter().enumerate().map(|(index, &key)| {
+        let later = keys.get(index + PREFETCH_DISTANCE);
+        later.inspect(|&&later| prefetch_line(&counters, later as u32 as usize));
         total += std::mem::replace(&mut counters[key as u32 as usize], total);
         total
     }));
@@ -175,6 +221,7 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
     let occurrences = scatter_records(inputs, ids);
     let (mut start, mut suffix) = (0, Vec::new());
     for (index, (&key, end)) in keys.iter().zip(ends).enumerate() {
+        table.prefetch_tails(&keys[index..]);
         let is_repeated = keys.get(index + 1).is_some_and(|&next| {
             get_head(next) == get_head(key)
                 && (!has_full_head(key) || table.get_tail(next) == table.get_tail(key))
@@ -191,6 +238,43 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
             visit(&suffix, occurrences);
         } else {
             visit(head, occurrences);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::prelude::*;
+
+    use super::super::records::{PADDING_BYTES, RecordWriter};
+    use super::*;
+
+    /// The terms evict each other from the cache, so that most of them get several identifiers.
+    #[test]
+    fn terms_and_their_occurrences_are_in_order() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..40 {
+            let (mut writer, mut expected) = (RecordWriter::default(), BTreeMap::new());
+            let shared_length = *[1, 6, 11, 13].choose(random).unwrap();
+            for ordinal in 0..random.random_range(1..3000) {
+                let mut term = vec![b'a'; shared_length];
+                term.extend(
+                    (0..random.random_range(0..7)).map(|_| random.random_range(b'a'..b'd')),
+                );
+                let occurrence = Occurrence { ordinal, field: 0, position: ordinal % 200 };
+                writer.append_record(&term, occurrence);
+                expected.entry(term[1..].to_vec()).or_insert_with(Vec::new).push(occurrence);
+            }
+            writer.bytes.extend([0; PADDING_BYTES]);
+            let (bytes, record_count) = (&writer.bytes[..], writer.record_count);
+            let (records, mut actual) =
+                (Records { bytes, record_count, first_ordinal: 0, field_map: &[0] }, Vec::new());
+            visit_sorted_terms(&[records], |term, list| {
+                actual.push((term.to_vec(), list.to_vec()))
+            });
+            assert_eq!(actual, Vec::from_iter(expected));
         }
     }
 }
