@@ -25,7 +25,7 @@ use serde_json::json;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::Client;
-use super::backup::{RemoteCluster, is_transient, open_catalog};
+use super::backup::{RemoteCluster, is_transient, open_directory};
 use super::restore_requests::{RETRY_TIMEOUT, has_index, set_pin};
 use super::tasks::{TaskRequest, TaskSubmitter};
 
@@ -110,7 +110,7 @@ impl<'a> LaterTasks<'a> {
             cluster: RemoteCluster::new(client),
             engine,
             scratch_path,
-            payload_directory: open_catalog(scratch_path).directory,
+            payload_directory: open_directory(scratch_path),
             continuation,
             page_paths: VecDeque::new(),
             first_unrepeated_uid: 0,

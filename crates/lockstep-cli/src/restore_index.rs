@@ -20,8 +20,8 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::backup::{
-    COPY_UID_PREFIX, RemoteCluster, create_directory_parser, fetch_current_state, is_transient,
-    lock_for_reading, open_catalog,
+    BackupTarget, COPY_UID_PREFIX, RemoteCluster, create_target_parser, fetch_current_state,
+    is_transient,
 };
 use super::later_tasks::{Continuation, LaterTasks};
 use super::restore_requests::{RETRY_TIMEOUT, RetainedRange, find_resource, has_index, set_pin};
@@ -34,9 +34,9 @@ const MAX_PAGE_DOCUMENT_COUNT: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct RestoreIndexOptions {
-    /// Directory that `lockstep backup` wrote
-    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
-    backup_directory: PathBuf,
+    /// Directory or `s3://BUCKET/PREFIX` that `lockstep backup` wrote
+    #[arg(value_name = "DIR", value_parser = create_target_parser())]
+    backup: BackupTarget,
     /// The index to rebuild
     #[arg(long, value_name = "NAME", value_parser = parse_index_uid)]
     index: String,
@@ -83,7 +83,7 @@ struct IndexRestore<'a> {
 }
 
 struct Options {
-    backup_directory: PathBuf,
+    backup: BackupTarget,
     scratch_directory: PathBuf,
     selection: IndexSelection,
     new_index_uid: Option<String>,
@@ -93,7 +93,7 @@ struct Options {
 pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     let client = super::connect_to_node(options.connection).await?;
     let options = Options {
-        backup_directory: options.backup_directory,
+        backup: options.backup,
         scratch_directory: options.scratch_dir.unwrap_or_else(std::env::temp_dir),
         new_index_uid: options.new_index,
         selection: IndexSelection {
@@ -144,13 +144,12 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
 
 impl IndexRestore<'_> {
     async fn run_steps(&self, retained: RetainedRange) -> Result<()> {
-        let Options { backup_directory, scratch_directory, selection, new_index_uid } =
-            self.options;
+        let Options { backup, scratch_directory, selection, new_index_uid } = self.options;
         let index_uid = &selection.index_uid;
         if let Some(uid) = new_index_uid {
             ensure!(!self.has_index(uid).await?, "the index `{uid}` of --as already exists");
         }
-        let lock = lock_for_reading(backup_directory)?;
+        let lock = backup.lock_for_reading()?;
         let (mut timeline, state) = self.open_timeline()?;
         let checkpoint = timeline.select_index_checkpoint(&state, index_uid)?;
         drop(state);
@@ -224,7 +223,7 @@ impl IndexRestore<'_> {
         let end_uids = until_task_uid.map(|uid| uid.saturating_add(1)).into_iter();
         let end_uid =
             end_uids.chain(skipped_task_uids.first().copied()).min().unwrap_or(TaskUid::MAX);
-        let catalog = open_catalog(&self.options.backup_directory);
+        let catalog = self.options.backup.open_catalog();
         Ok(Timeline::open(&catalog, |generation| {
             generation.manifest.list_checkpoints().get_last_task_uid() < Some(end_uid)
         })?)
@@ -261,7 +260,7 @@ impl IndexRestore<'_> {
     async fn has_last_task(&self, timeline: &Timeline) -> Result<bool> {
         let Some((uid, expected_micros)) = timeline.get_last_task() else { return Ok(true) };
         let Some(task) = find_resource(&self.submitter, &format!("/tasks/{uid}")).await? else {
-            let catalog = open_catalog(&self.options.backup_directory);
+            let catalog = self.options.backup.open_catalog();
             let state = self.fetch_task_state().await?;
             return Ok(is_task_in_history(&catalog, &state, uid, expected_micros)?);
         };

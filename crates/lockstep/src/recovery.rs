@@ -2,11 +2,11 @@
 //! `lockstep serve`, with the same flags, founds a new cluster.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use lockstep_cli::backup::{create_directory_parser, lock_for_reading, open_catalog};
+use lockstep_cli::backup::{BackupTarget, create_target_parser};
 use lockstep_cli::create_progress_bar;
 use lockstep_cluster::ClusterConfig;
 use lockstep_cluster::backup::{RecoveryReport, RestorePlan, StoppedNode};
@@ -50,9 +50,9 @@ pub struct RecoverOptions {
 
 #[derive(clap::Args)]
 pub struct RestoreOptions {
-    /// Directory that `lockstep backup` wrote
-    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
-    backup_directory: PathBuf,
+    /// Directory or `s3://BUCKET/PREFIX` that `lockstep backup` wrote
+    #[arg(value_name = "DIR", value_parser = create_target_parser())]
+    backup: BackupTarget,
     /// Restore the state right after this task [default: the last task in the backup]
     #[arg(long, value_name = "UID")]
     until_task: Option<u64>,
@@ -91,18 +91,12 @@ fn open_stopped_node(
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions {
-        backup_directory,
-        until_task,
-        allow_missing_api_keys,
-        separate_cluster,
-        recovery,
-    } = options;
+    let RestoreOptions { backup, until_task, allow_missing_api_keys, separate_cluster, recovery } =
+        options;
     let config = recovery.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
-    let _lock = lock_for_reading(&backup_directory)?;
-    let plan =
-        RestorePlan::new(open_catalog(&backup_directory), until_task, allow_missing_api_keys)?;
+    let _lock = backup.lock_for_reading()?;
+    let plan = RestorePlan::new(backup.open_catalog(), until_task, allow_missing_api_keys)?;
     let shard = plan.find_node_shard(&config.cluster)?;
     let progress = create_progress_bar(plan.count_bytes(shard))?;
     if shard != FIRST_SHARD {

@@ -75,7 +75,13 @@ async fn run_generations(
 ) -> Result<()> {
     loop {
         let range_start = range_starts.wait_for(Option::is_some).await?.unwrap_or_default();
-        let generations = writer.catalog.read_newest_generations(1)?;
+        let generations = match writer.catalog.read_newest_generations(1).map_err(Into::into) {
+            Err(error) if is_transient(&error) => {
+                cluster.report_failure(&error).await;
+                continue;
+            }
+            result => result?,
+        };
         let reaches_archive =
             generations.first().is_some_and(|newest| newest.get_replay_start().0 >= range_start);
         let periodic = generations.iter().find(|generation| !generation.is_additional);

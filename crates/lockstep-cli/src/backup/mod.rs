@@ -1,24 +1,20 @@
-//! `lockstep backup`: copies generations, and optionally every later task, to a directory.
+//! `lockstep backup`: copies generations, and optionally every later task, to a directory or a bucket.
 
 mod follow;
 mod remote;
+mod s3;
+mod target;
 
-use std::fs::{DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::builder::{PathBufValueParser, TypedValueParser};
-use lockstep_cluster::backup::{
-    BackupCatalog, BackupDirectory, BackupError, BackupManifest, Generation, LastTasks,
-};
-use lockstep_runtime::system::SystemDisk;
+use futures::future::join_all;
+use lockstep_cluster::backup::{BackupCatalog, BackupError, BackupManifest, Generation, LastTasks};
 use lockstep_tasks::TaskState;
 pub use remote::RemoteCluster;
 use serde_json::json;
+pub use target::{BackupTarget, create_target_parser, open_directory};
 use tokio::sync::Mutex;
 
 use super::{ConnectionOptions, ResponseError, create_progress_bar};
@@ -27,13 +23,15 @@ use super::{ConnectionOptions, ResponseError, create_progress_bar};
 pub const COPY_UID_PREFIX: &str = "lockstep-restore-";
 /// Each attempt may reach another node, and reuses the files of the earlier ones.
 const MIN_ATTEMPT_COUNT: usize = 3;
+/// Each hides the round trips of the others, to the node and to the store.
+const PARTIAL_NAMES: [&str; 4] = ["partial", "partial-1", "partial-2", "partial-3"];
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
-    /// Directory of one cluster's backups. Its generations share their files
-    #[arg(value_name = "DIR", value_parser = create_directory_parser())]
-    output_directory: PathBuf,
+    /// Directory or `s3://BUCKET/PREFIX` of one cluster's backups. Its generations share their files
+    #[arg(value_name = "DIR", value_parser = create_target_parser())]
+    target: BackupTarget,
     /// Keep running, and archive every later task
     #[arg(long)]
     follow: bool,
@@ -50,47 +48,6 @@ pub struct BackupOptions {
     connection: ConnectionOptions,
 }
 
-/// Whether `component` has a colon, other than between two digits as in a time.
-fn has_remote_prefix(component: &str) -> bool {
-    let is_digit = |character: char| character.is_ascii_digit();
-    (component.split_once(':'))
-        .is_some_and(|(before, after)| !(before.ends_with(is_digit) && after.starts_with(is_digit)))
-}
-
-/// Refuses `s3://bucket` and `host:path`, which would silently name a directory on this machine.
-pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
-    PathBufValueParser::new().try_map(|path| {
-        let first_component = path.iter().next().unwrap_or_default().to_string_lossy();
-        ensure!(
-            !has_remote_prefix(&first_component),
-            "expected a local directory, and `{first_component}` begins a URL. Mount the remote \
-             storage, or write `./{}` for a directory of that name",
-            path.display()
-        );
-        Ok(path)
-    })
-}
-
-pub fn open_catalog(path: &Path) -> BackupCatalog {
-    BackupCatalog { directory: BackupDirectory::new(Arc::new(SystemDisk), path.to_owned()) }
-}
-
-/// Keeps a writer from pruning the directory until the result is dropped.
-pub fn lock_for_reading(path: &Path) -> Result<File> {
-    let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    lock.lock_shared()?;
-    Ok(lock)
-}
-
-/// Refuses a directory that holds anything but a backup, whose files could be replaced.
-fn lock_for_writing(path: &Path) -> Result<File> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    open_catalog(path).check_entries()?;
-    let lock = File::create(path.join(BackupCatalog::LOCK_NAME))?;
-    lock.try_lock().context("another backup is using it")?;
-    Ok(lock)
-}
-
 /// Whether another attempt, perhaps on another node, may succeed.
 pub fn is_transient(error: &anyhow::Error) -> bool {
     match (error.downcast_ref::<ResponseError>(), error.downcast_ref::<BackupError>()) {
@@ -105,7 +62,10 @@ async fn download_task_state(
     manifest: &BackupManifest,
 ) -> Result<Vec<u8>> {
     let mut task_state = Vec::new();
-    let append_chunk = |chunk: &[u8]| Ok(task_state.write_all(chunk)?);
+    let append_chunk = async |chunk| {
+        task_state.extend(chunk);
+        Ok(())
+    };
     cluster.read_file(&manifest.location, manifest.task_state, append_chunk).await?;
     Ok(task_state)
 }
@@ -120,7 +80,7 @@ pub async fn fetch_current_state(cluster: &RemoteCluster<'_>) -> Result<TaskStat
 }
 
 struct BackupWriter {
-    path: PathBuf,
+    target: BackupTarget,
     catalog: BackupCatalog,
     kept_count: usize,
     allows_stale: bool,
@@ -151,8 +111,7 @@ impl BackupWriter {
         result?;
         let _guard = self.files_lock.lock().await;
         // A restore that is reading the directory postpones the pruning to the next generation.
-        let lock = File::open(&self.path)?;
-        if lock.try_lock().is_ok() {
+        if let Some(_lock) = self.target.try_lock_for_pruning()? {
             let pruning = self.catalog.prune_generations(self.kept_count);
             pruning.context("cannot delete old generations")?;
         }
@@ -167,7 +126,6 @@ impl BackupWriter {
         last_tasks: &LastTasks,
         is_additional: bool,
     ) -> Result<()> {
-        const PARTIAL_NAME: &str = "partial";
         ensure!(
             self.allows_stale || !manifest.is_stale,
             "the node reaches no leader and may lack acknowledged tasks; use another node, or --allow-stale"
@@ -180,17 +138,28 @@ impl BackupWriter {
         self.catalog.check_successor(&generation)?;
 
         let (manifest, directory) = (&generation.manifest, &self.catalog.directory);
-        let mut writer = directory.create_file(manifest.task_state, PARTIAL_NAME)?;
+        let mut writer = directory.create_file(manifest.task_state, PARTIAL_NAMES[0])?;
         writer.append_chunk(&task_state).and_then(|()| writer.finish_file())?;
         let files = manifest.list_files();
         let total_bytes = files.iter().map(|file| file.size_bytes).sum();
         let progress = create_progress_bar(total_bytes)?;
-        let mut copied_bytes = task_state.len() as u64;
-        for file in files {
-            copied_bytes +=
-                cluster.copy_file(&manifest.location, file, directory, PARTIAL_NAME).await?;
-            progress.inc(file.size_bytes);
-        }
+        let copied_bytes = Cell::new(task_state.len() as u64);
+        let mut files = Vec::from_iter(files);
+        files.sort_by_key(|file| file.size_bytes);
+        let files = RefCell::new(files);
+        let take_largest_file = || files.borrow_mut().pop();
+        let copy_files = async |partial_name| {
+            while let Some(file) = take_largest_file() {
+                let copy = cluster.copy_file(&manifest.location, file, directory, partial_name);
+                let byte_count = copy.await.inspect_err(|_| files.borrow_mut().clear())?;
+                copied_bytes.update(|sum| sum + byte_count);
+                progress.inc(file.size_bytes);
+            }
+            anyhow::Ok(())
+        };
+        // No copy is canceled, so that the next attempt is the only writer of its partial file.
+        join_all(PARTIAL_NAMES.map(copy_files)).await.into_iter().collect::<Result<()>>()?;
+        let copied_bytes = copied_bytes.get();
         self.catalog.add_generation(&generation, &state)?;
         progress.finish_and_clear();
         println!("The backup is complete. Copied {copied_bytes} of {total_bytes} bytes.");
@@ -206,14 +175,14 @@ impl BackupWriter {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn create_backup(options: BackupOptions) -> Result<()> {
-    let path = options.output_directory;
-    let _lock = lock_for_writing(&path)
-        .with_context(|| format!("cannot write a backup to {}", path.display()))?;
+    let target = options.target;
+    let (catalog, _lock) =
+        target.open_for_writing().with_context(|| format!("cannot write a backup to {target}"))?;
     let attempt_count = options.connection.urls.len().max(MIN_ATTEMPT_COUNT);
     let client = super::connect_to_node(options.connection).await?;
     let writer = BackupWriter {
-        catalog: open_catalog(&path),
-        path,
+        catalog,
+        target,
         kept_count: options.keep_generations.into(),
         allows_stale: options.allow_stale,
         files_lock: Mutex::default(),
@@ -230,15 +199,4 @@ pub async fn create_backup(options: BackupOptions) -> Result<()> {
         }
     }
     writer.create_generation(&cluster, 0, false).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_colon_outside_a_time_makes_a_name_remote() {
-        assert!(["s3:", "host1:backups", "user@nas:2027"].into_iter().all(has_remote_prefix));
-        assert!(!["backups", ".", "backup-2027-01-09T02:00:00"].into_iter().any(has_remote_prefix));
-    }
 }

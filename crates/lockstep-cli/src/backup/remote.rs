@@ -6,18 +6,21 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lockstep_cluster::backup::{
-    ArchivePage, BackupDirectory, BackupLocation, BackupManifest, CLIENT_VERSION_HEADER,
-    decode_record,
+    ArchivePage, BackupDirectory, BackupError, BackupLocation, BackupManifest,
+    CLIENT_VERSION_HEADER, decode_record,
 };
 use lockstep_types::versions::ENGINE_VERSION;
 use lockstep_types::{BatchUid, IndexFile};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 
 use super::RETRY_INTERVAL;
 use crate::Client;
 
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_QUEUED_CHUNK_COUNT: usize = 2;
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct RemoteCluster<'a> {
@@ -81,7 +84,7 @@ impl<'a> RemoteCluster<'a> {
         &self,
         location: &BackupLocation,
         file: IndexFile,
-        mut append_chunk: impl FnMut(&[u8]) -> Result<()>,
+        mut append_chunk: impl AsyncFnMut(Bytes) -> Result<()>,
     ) -> Result<()> {
         let mut offset = 0;
         while offset < file.size_bytes {
@@ -89,8 +92,8 @@ impl<'a> RemoteCluster<'a> {
             let request = self.build_location_request(Method::GET, location).query(&query);
             let chunk = fetch_bytes(request).await?;
             ensure!(!chunk.is_empty(), "the node's file {} is truncated", file.hash);
-            append_chunk(&chunk)?;
             offset += chunk.len() as u64;
+            append_chunk(chunk).await?;
         }
         Ok(())
     }
@@ -101,19 +104,28 @@ impl<'a> RemoteCluster<'a> {
         location: &BackupLocation,
         file: IndexFile,
         directory: &BackupDirectory,
-        partial_name: &str,
+        partial_name: &'static str,
     ) -> Result<u64> {
-        // Hashing a large file must not stall the archive, which shares this thread.
-        let reader = directory.clone();
-        if tokio::task::spawn_blocking(move || reader.read_file(file).is_ok()).await? {
+        // The store blocks, and must not stall the archive, which shares this thread.
+        let (store, directory) = (directory.store.clone(), directory.clone());
+        if spawn_blocking(move || store.has_file(file)).await? {
             return Ok(0);
         }
-        let mut writer = directory.create_file(file, partial_name)?;
-        self.read_file(location, file, |chunk| Ok(writer.append_chunk(chunk)?)).await?;
-        // A damaged copy on one node is no reason to give up.
-        writer
-            .finish_file()
-            .map_err(|error| anyhow::anyhow!("{:#}", anyhow::Error::from(error)))?;
+        let (sender, mut receiver) = mpsc::channel::<Bytes>(MAX_QUEUED_CHUNK_COUNT);
+        let writing = spawn_blocking(move || {
+            let mut writer = directory.create_file(file, partial_name)?;
+            while let Some(chunk) = receiver.blocking_recv() {
+                writer.append_chunk(&chunk)?;
+            }
+            writer.finish_file()
+        });
+        let send_chunk = async move |chunk| Ok(sender.send(chunk).await?);
+        let reading = self.read_file(location, file, send_chunk).await;
+        match writing.await? {
+            // An incomplete or damaged copy from one node is no reason to give up.
+            Err(error @ BackupError::Corrupt(_)) => reading.and(Err(anyhow::anyhow!("{error}")))?,
+            result => result?,
+        }
         Ok(file.size_bytes)
     }
 

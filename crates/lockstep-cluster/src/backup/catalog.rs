@@ -18,8 +18,9 @@ use lockstep_tasks::TaskState;
 use lockstep_types::{BatchUid, Digest, TaskUid};
 use serde::{Deserialize, Serialize};
 
-use super::directory::{BackupDirectory, FILES_NAME};
+use super::directory::BackupDirectory;
 use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation, MemberList};
+use super::store::FILES_NAME;
 use super::{BackupError, migration};
 
 const GENERATIONS_NAME: &str = "generations";
@@ -58,8 +59,12 @@ pub struct BackupCatalog {
 }
 
 impl BackupCatalog {
-    /// The name of an empty file that a writer may lock.
+    /// The name of the file that a writer locks.
     pub const LOCK_NAME: &str = "lock";
+    /// In a bucket, the directory of the readers' locks.
+    pub const READERS_NAME: &str = "readers";
+    /// In a bucket, the directory that names the unfinished uploads.
+    pub const UPLOADS_NAME: &str = "uploads";
 
     /// Refuses a directory that holds anything but a backup, such as a node's data.
     pub fn check_entries(&self) -> Result<(), BackupError> {
@@ -71,9 +76,11 @@ impl BackupCatalog {
             VERSION_1_MANIFEST_NAME,
             FILES_NAME,
             Self::LOCK_NAME,
+            Self::READERS_NAME,
+            Self::UPLOADS_NAME,
             "lost+found",
         ];
-        let mut names = self.directory.list_entries("")?.into_iter();
+        let mut names = self.directory.store.list_entries("")?.into_iter();
         names
             .find(|name| !known_names.contains(&name.trim_end_matches(".tmp")))
             .map_or(Ok(()), |name| {
@@ -167,7 +174,7 @@ impl BackupCatalog {
 
     /// Returns the names of the generations, oldest first.
     pub fn list_generations(&self) -> Result<Vec<String>, BackupError> {
-        let mut names = self.directory.list_entries("")?;
+        let mut names = self.directory.store.list_entries("")?;
         names.retain(|name| name == VERSION_1_MANIFEST_NAME);
         let numbers = self.list_numbers(GENERATIONS_NAME)?.into_iter();
         names.extend(numbers.map(|number| format_record_name(GENERATIONS_NAME, number)));
@@ -179,7 +186,7 @@ impl BackupCatalog {
         if name != VERSION_1_MANIFEST_NAME {
             return self.directory.read_record(name)?.ok_or_else(build_error);
         }
-        let bytes = self.directory.read_bytes(name)?.ok_or_else(build_error)?;
+        let bytes = self.directory.store.read_record(name)?.ok_or_else(build_error)?;
         let manifest = migration::decode_manifest(&bytes, "the backup manifest")?;
         let task_state = self.directory.read_file(manifest.task_state)?;
         Ok(Generation::new(manifest, (*task_state).as_ref())?.0)
@@ -330,17 +337,23 @@ impl BackupCatalog {
             let tasks = batches.iter().flat_map(|batch| &batch.tasks);
             hashes.extend(tasks.filter_map(ArchivedTask::get_payload_file).map(|file| file.hash));
         }
-        removed.iter().try_for_each(|name| self.directory.remove_record(name))?;
+        removed.iter().try_for_each(|name| self.directory.store.remove_record(name))?;
         for uid in
             self.list_numbers(ARCHIVE_NAME)?.into_iter().take_while(|u| Some(u) < kept_uids.first())
         {
-            self.directory.remove_record(&format_record_name(ARCHIVE_NAME, uid))?;
+            self.directory.store.remove_record(&format_record_name(ARCHIVE_NAME, uid))?;
         }
         self.directory.remove_other_files(&hashes)
     }
 
     fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {
-        Ok(self.directory.list_entries(name)?.iter().filter_map(|name| name.parse().ok()).collect())
+        Ok(self
+            .directory
+            .store
+            .list_entries(name)?
+            .iter()
+            .filter_map(|name| name.parse().ok())
+            .collect())
     }
 }
 
@@ -362,16 +375,17 @@ impl ArchiveWriter {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
         assert!(self.end.is_none_or(|(uid, _)| uid < first.uid), "batch {} is archived", first.uid);
         let end = Some((last.uid, last.digest));
-        let mut content = std::mem::take(&mut self.open_batches);
+        // A failed write may have taken effect, so the next attempt must replace the same file.
+        let mut content = self.open_batches.clone();
         if content.last().is_some_and(|previous| previous.uid + 1 != first.uid) {
             content.clear();
         }
         let last_task_uid = last.tasks.last().map(|task| task.replay.uid);
         content.extend(batches);
         let name = format_record_name(ARCHIVE_NAME, content[0].uid);
-        if self.catalog.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES {
-            self.open_batches = content;
-        }
+        let is_small =
+            self.catalog.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES;
+        self.open_batches = if is_small { content } else { Vec::new() };
         self.end = end;
         self.catalog.record_task_uid(last_task_uid, true)
     }

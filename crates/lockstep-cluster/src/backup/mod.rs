@@ -8,11 +8,12 @@
 //! | --- | --- |
 //! | `format`, `migration`, `repetition`, `shard_checkpoints` | What nodes send and directories hold |
 //! | `source`, `held_files`, `pins`, `index_replay` | A running node |
-//! | `directory`, `catalog`, `timeline`, `fork_check`, `restore_plan` | A backup directory |
+//! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `restore_plan` | A backup directory |
 //! | `founding`, `founding_check` | A stopped node |
 
 mod catalog;
 mod directory;
+mod disk_store;
 mod fork_check;
 mod format;
 mod founding;
@@ -25,6 +26,7 @@ mod repetition;
 mod restore_plan;
 mod shard_checkpoints;
 mod source;
+mod store;
 mod timeline;
 
 use std::io;
@@ -46,6 +48,7 @@ pub use repetition::{RepeatedTask, ReplayRequest, ReplayStep, redirect_operation
 pub use restore_plan::RestorePlan;
 pub use shard_checkpoints::ShardCheckpoints;
 pub use source::BackupSource;
+pub use store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
 pub use timeline::{IndexSelection, Timeline};
 
 use crate::StartError;

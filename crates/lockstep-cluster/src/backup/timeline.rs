@@ -14,8 +14,6 @@ use super::catalog::BackupCatalog;
 use super::fork_check::ArchiveValidator;
 use super::format::{ArchivedTask, Generation, get_enqueued_at};
 
-const COPY_CHUNK_BYTES: usize = 8 << 20;
-
 /// The tasks that rebuild one index.
 pub struct IndexSelection {
     pub index_uid: String,
@@ -269,12 +267,17 @@ impl Timeline {
         engine.load_committed_state()?;
         let Some(checkpoint) = checkpoint else { return Ok(()) };
         for (file, mut offset) in engine.set_transfer_target(checkpoint)? {
-            let content = self.catalog.directory.read_file(file)?;
-            for chunk in (*content).as_ref()[offset as usize..].chunks(COPY_CHUNK_BYTES) {
-                engine.append_to_download(file, offset, chunk)?;
-                offset += chunk.len() as u64;
-                report_progress(chunk.len() as u64);
-            }
+            let mut skipped_bytes = offset as usize;
+            self.catalog.directory.store.visit_file(file, &mut |chunk| {
+                let (present, missing) = chunk.split_at(skipped_bytes.min(chunk.len()));
+                skipped_bytes -= present.len();
+                if !missing.is_empty() {
+                    engine.append_to_download(file, offset, missing)?;
+                    offset += missing.len() as u64;
+                    report_progress(missing.len() as u64);
+                }
+                Ok(())
+            })?;
         }
         Ok(engine.install_checkpoint(checkpoint)?)
     }

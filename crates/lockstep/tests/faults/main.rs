@@ -29,6 +29,7 @@ mod rejoining;
 mod replica_faults;
 mod restore_checks;
 mod retention;
+mod s3_backups;
 mod safe_to_stop;
 mod self_repair;
 mod shard_layout;

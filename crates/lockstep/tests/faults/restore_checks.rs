@@ -16,7 +16,7 @@ use crate::undo_outcomes::{read_ids, take_backup};
 #[tokio::test]
 async fn backup_commands_refuse_a_url_and_create_nothing() -> Result<()> {
     let working_directory = tempfile::tempdir()?;
-    let urls = ["s3://bucket/catalog", "S3:/bucket", "file:///backups"];
+    let urls = ["gs://bucket/catalog", "S3:/bucket", "file:///backups"];
     for location in
         urls.into_iter().chain(["user@host:/backups", "host1:backups/catalog", "nas:2027"])
     {

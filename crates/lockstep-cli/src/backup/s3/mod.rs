@@ -1,0 +1,10 @@
+//! Backups in an S3 bucket.
+
+mod bucket;
+mod locks;
+mod store;
+mod upload;
+
+pub use bucket::Bucket;
+pub use locks::{WriterLease, has_readers, lock_for_reading};
+pub use store::BucketStore;

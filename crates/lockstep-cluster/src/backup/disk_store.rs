@@ -1,0 +1,128 @@
+//! A backup's storage in a local or mounted directory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lockstep_payload::compute_file_hash;
+use lockstep_runtime::{Disk, DiskFile, OpenMode};
+use lockstep_types::{IndexFile, SharedBytes};
+
+use super::BackupError;
+use super::store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
+
+const CHUNK_BYTES: usize = 8 << 20;
+
+pub(super) struct DiskStore {
+    pub disk: Arc<dyn Disk>,
+    pub path: PathBuf,
+}
+
+struct DiskOutput<'a> {
+    disk: &'a dyn Disk,
+    partial_path: PathBuf,
+    final_path: PathBuf,
+    file: Arc<dyn DiskFile>,
+    written_bytes: u64,
+}
+
+fn access_path<T>(
+    path: &Path,
+    access: impl FnOnce(&Path) -> io::Result<T>,
+) -> Result<T, BackupError> {
+    access(path).map_err(|source| BackupError::Io { path: path.to_owned(), source })
+}
+
+fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
+    }
+}
+
+impl BackupStore for DiskStore {
+    fn describe_entry(&self, name: &str) -> String {
+        self.path.join(name).display().to_string()
+    }
+
+    fn list_entries(&self, name: &str) -> Result<Vec<String>, BackupError> {
+        access_path(&self.path.join(name), |path| {
+            default_if_missing(self.disk.list_directory(path))
+        })
+    }
+
+    fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>, BackupError> {
+        let read = |path: &Path| default_if_missing(self.disk.read_file(path).map(Some));
+        access_path(&self.path.join(name), read)
+    }
+
+    fn write_record(&self, name: &str, bytes: Vec<u8>) -> Result<(), BackupError> {
+        let sync = |path: &Path| default_if_missing(self.disk.sync_directory(path));
+        access_path(&self.path.join(FILES_NAME), sync)?;
+        access_path(&self.path.join(name), |path| {
+            self.disk.create_directory(path.parent().expect("the path is inside the directory"))?;
+            self.disk.write_file_atomically(path, &bytes)
+        })
+    }
+
+    fn remove_record(&self, name: &str) -> Result<(), BackupError> {
+        access_path(&self.path.join(name), |path| {
+            self.disk.remove_file(path)?;
+            self.disk.sync_directory(path.parent().expect("the path is inside the directory"))
+        })
+    }
+
+    fn has_file(&self, file: IndexFile) -> bool {
+        self.read_file(file).is_ok()
+    }
+
+    fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
+        let path = self.path.join(format_file_name(file));
+        let input = access_path(&path, |path| self.disk.open_file(path, OpenMode::Read))?;
+        match access_path(&path, |_| compute_file_hash(&*input))? == file.hash {
+            true => access_path(&path, |_| input.map_bytes()),
+            false => Err(BackupError::Corrupt(path.display().to_string())),
+        }
+    }
+
+    fn visit_file(&self, file: IndexFile, visit_chunk: ChunkVisitor) -> Result<(), BackupError> {
+        (*self.read_file(file)?).as_ref().chunks(CHUNK_BYTES).try_for_each(visit_chunk)
+    }
+
+    fn create_file(
+        &self,
+        file: IndexFile,
+        partial_name: &str,
+    ) -> Result<Box<dyn FileOutput + '_>, BackupError> {
+        access_path(&self.path.join(FILES_NAME), |path| self.disk.create_directory(path))?;
+        let partial_path = self.path.join(FILES_NAME).join(partial_name);
+        let final_path = self.path.join(format_file_name(file));
+        let file = access_path(&partial_path, |path| {
+            self.disk.remove_file_if_present(path)?;
+            self.disk.open_file(path, OpenMode::CreateNew)
+        })?;
+        let disk = &*self.disk;
+        Ok(Box::new(DiskOutput { disk, partial_path, final_path, file, written_bytes: 0 }))
+    }
+
+    fn remove_files(&self, names: &[String]) -> Result<(), BackupError> {
+        names.iter().try_for_each(|name| {
+            access_path(&self.path.join(FILES_NAME).join(name), |path| self.disk.remove_file(path))
+        })
+    }
+}
+
+impl FileOutput for DiskOutput<'_> {
+    fn append_chunk(&mut self, chunk: &[u8]) -> Result<(), BackupError> {
+        access_path(&self.partial_path, |_| self.file.write_all_at(self.written_bytes, chunk))?;
+        self.written_bytes += chunk.len() as u64;
+        Ok(())
+    }
+
+    fn finish_file(self: Box<Self>) -> Result<(), BackupError> {
+        access_path(&self.partial_path, |path| {
+            self.file.sync_data()?;
+            self.disk.rename_file(path, &self.final_path)
+        })
+    }
+}

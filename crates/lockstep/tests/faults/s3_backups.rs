@@ -1,0 +1,270 @@
+//! Backups in a real S3 server: SeaweedFS, whose `weed` must be in `PATH`.
+
+use std::net::SocketAddr;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Cluster, Method, wait_until};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
+
+use crate::catalog::{DOCUMENTS_PATH, generate_parts};
+use crate::create_options;
+use crate::disaster_recovery::run_on_data_directory;
+use crate::forked_history::add_parts;
+use crate::undo::{MASTER_KEY, wait_for_archive};
+use crate::undo_outcomes::read_ids;
+
+const TARGET: &str = "s3://backups/lockstep/catalog";
+const CREDENTIALS: [(&str, &str); 2] =
+    [("AWS_ACCESS_KEY_ID", "test-key-id"), ("AWS_SECRET_ACCESS_KEY", "test-secret-key")];
+
+/// Counts the bytes toward the server, and resets each connection that sends beyond `max_bytes`.
+struct Link {
+    sent_bytes: AtomicU64,
+    max_bytes: AtomicU64,
+    reset_count: AtomicU64,
+}
+
+struct S3Server {
+    _process: Child,
+    _directory: tempfile::TempDir,
+    /// The server's own view of the files of [`TARGET`].
+    filer_url: String,
+    link: Arc<Link>,
+    environment: Vec<(String, String)>,
+}
+
+async fn forward_connection(mut client: TcpStream, address: SocketAddr, link: &Link) -> Result<()> {
+    let mut server = TcpStream::connect(address).await?;
+    let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+        (client.split(), server.split());
+    let forward_requests = async {
+        let mut buffer = vec![0; 64 << 10];
+        while let length @ 1.. = client_reader.read(&mut buffer).await? {
+            if link.sent_bytes.load(SeqCst) > link.max_bytes.load(SeqCst) {
+                link.reset_count.fetch_add(1, SeqCst);
+                break;
+            }
+            link.sent_bytes.fetch_add(length as u64, SeqCst);
+            server_writer.write_all(&buffer[..length]).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = forward_requests => result,
+        result = tokio::io::copy(&mut server_reader, &mut client_writer) => Ok(result.map(drop)?),
+    }
+}
+
+async fn start_s3_server() -> Result<S3Server> {
+    let directory = tempfile::tempdir()?;
+    let mut command = Command::new("weed");
+    command.args([
+        "server",
+        "-s3",
+        "-ip=127.0.0.1",
+        "-master.telemetry=false",
+        "-s3.port.iceberg=0",
+    ]);
+    command.args(["-volume.minFreeSpace=0", "-volume.max=100"]);
+    command.arg(format!("-dir={}", directory.path().display()));
+    let (mut listeners, mut addresses) = (Vec::new(), Vec::new());
+    for service in ["master", "volume", "filer", "s3"] {
+        for suffix in ["", ".grpc"] {
+            let listener = TcpListener::bind("127.0.0.1:0").await?;
+            command.arg(format!("-{service}.port{suffix}={}", listener.local_addr()?.port()));
+            addresses.extend(suffix.is_empty().then_some(listener.local_addr()?));
+            listeners.push(listener);
+        }
+    }
+    let proxy = TcpListener::bind("127.0.0.1:0").await?;
+    drop(listeners);
+    command.envs(CREDENTIALS).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
+    let process = command.spawn().context("cannot start `weed`; install SeaweedFS in PATH")?;
+    let (bucket_url, address) = (format!("http://{}/buckets/backups", addresses[2]), addresses[3]);
+    wait_until("the bucket takes a file", async || {
+        let request = reqwest::Client::new().put(format!("{bucket_url}/other")).body("content");
+        request.send().await?.error_for_status()?;
+        Ok(TcpStream::connect(address).await.map(drop)?)
+    })
+    .await?;
+
+    let endpoint = ("AWS_ENDPOINT_URL".to_owned(), format!("http://{}", proxy.local_addr()?));
+    let credentials = CREDENTIALS.map(|(name, value)| (name.to_owned(), value.to_owned()));
+    let link =
+        Arc::new(Link { sent_bytes: 0.into(), max_bytes: u64::MAX.into(), reset_count: 0.into() });
+    let proxy_link = link.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            let link = proxy_link.clone();
+            tokio::spawn(async move { forward_connection(client, address, &link).await });
+        }
+    });
+    Ok(S3Server {
+        _process: process,
+        _directory: directory,
+        filer_url: format!("{bucket_url}/lockstep/catalog"),
+        link,
+        environment: credentials.into_iter().chain([endpoint]).collect(),
+    })
+}
+
+impl S3Server {
+    async fn start_cluster(&self, checkpoint_interval_ms: &str) -> Result<Cluster> {
+        let mut options = create_options().with_node_count(1);
+        options.master_key = Some(MASTER_KEY.into());
+        options.environment.extend(self.environment.clone());
+        let arguments = ["--checkpoint-interval-ms", checkpoint_interval_ms];
+        Cluster::start(options.with_arguments(&arguments)).await
+    }
+
+    fn spawn_backup(&self, url: &str, arguments: &[&str]) -> Result<Child> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+        command.args(["backup", TARGET, "--url", url]).args(arguments);
+        command.envs(self.environment.clone()).env("LOCKSTEP_MASTER_KEY", MASTER_KEY);
+        Ok(command.kill_on_drop(true).spawn()?)
+    }
+
+    /// Returns the name and the size of each object in `directory`.
+    async fn list_objects(&self, directory: &str) -> Result<Vec<(String, u64)>> {
+        let request =
+            reqwest::Client::new().get(format!("{}/{directory}/?limit=1000", self.filer_url));
+        let response = request.header("Accept", "application/json").send().await?;
+        let listing: Value = response.json().await.unwrap_or_default();
+        let entries = listing["Entries"].as_array().into_iter().flatten();
+        let read_entry = |entry: &Value| {
+            Some((
+                entry["FullPath"].as_str()?.rsplit('/').next()?.to_owned(),
+                entry["FileSize"].as_u64()?,
+            ))
+        };
+        Ok(entries.filter_map(read_entry).collect())
+    }
+
+    /// Interrupts the link after `byte_count` more bytes, and returns once a request has failed.
+    async fn interrupt_link(&self, byte_count: u64) -> Result<()> {
+        let reset_count = self.link.reset_count.load(SeqCst);
+        self.link.max_bytes.store(self.link.sent_bytes.load(SeqCst) + byte_count, SeqCst);
+        wait_until("requests fail", async || {
+            ensure!(self.link.reset_count.load(SeqCst) > reset_count + 8);
+            Ok(())
+        })
+        .await
+    }
+}
+
+async fn restore_cluster(cluster: &mut Cluster, arguments: &[&str]) -> Result<()> {
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(cluster, 0, &[&["restore", TARGET], arguments].concat()).await?;
+    cluster.verify_convergence().await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn archive_outlasts_an_outage_and_restores_an_index_and_a_chosen_task() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("200").await?;
+    let (client, url) = (cluster.get_client(0), cluster.get_client(0).url);
+    let error = cluster.run_command(&["backup", "s3://backups", "--url", &url]).await.unwrap_err();
+    assert!(error.to_string().contains("`other` in it is not part of a backup"), "{error}");
+    add_parts(&cluster, 0, 0..3).await?;
+    let mut follower = server.spawn_backup(&url, &["--follow"])?;
+    wait_for_archive(&cluster).await?;
+    let error = cluster.run_command(&["backup", TARGET, "--url", &url]).await.unwrap_err();
+    assert!(error.to_string().contains("another backup is using it"), "{error}");
+
+    // The payload of this task is a file.
+    let parts = generate_parts(3..5000);
+    let (chosen_uid, ()) = tokio::try_join!(
+        client.run_task(Method::POST, DOCUMENTS_PATH, &parts),
+        server.interrupt_link(50_000),
+    )?;
+    let expected =
+        client.get_json(&format!("{DOCUMENTS_PATH}?limit=9999")).await?["results"].take();
+    let mistake_uid = client.run_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    add_parts(&cluster, 0, 5000..5002).await?;
+    server.link.max_bytes.store(u64::MAX, SeqCst);
+    wait_for_archive(&cluster).await?;
+    let skipped = format!("--skip-task={mistake_uid}");
+    cluster
+        .run_command(&["restore-index", TARGET, "--index=catalog", &skipped, "--url", &url])
+        .await?;
+    assert_eq!(read_ids(&client).await?, Vec::from_iter(0..5002));
+    assert_eq!(server.list_objects("readers").await?, []);
+    follower.kill().await?;
+
+    restore_cluster(&mut cluster, &["--until-task", &chosen_uid.to_string()]).await?;
+    let restored = client.get_json(&format!("{DOCUMENTS_PATH}?limit=9999")).await?;
+    assert_eq!(restored["results"], expected);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn killed_upload_resumes_and_a_corrupt_object_fails_the_restore() -> Result<()> {
+    const PAYLOAD_BYTES: u64 = 100 << 20;
+    let server = start_s3_server().await?;
+    // Without a checkpoint, the one large file of the backup is the payload.
+    let mut cluster = server.start_cluster("3600000").await?;
+    let (client, url) = (cluster.get_client(0), cluster.get_client(0).url);
+    let padding = " ".repeat(PAYLOAD_BYTES as usize);
+    let body = format!("[{padding}{}]", generate_parts(0..1)[0]);
+    let request = reqwest::Client::new().post(format!("{url}{DOCUMENTS_PATH}")).body(body);
+    let request = request.bearer_auth(MASTER_KEY).header("Content-Type", "application/json");
+    let task: Value = request.send().await?.error_for_status()?.json().await?;
+    client
+        .wait_for_task(task["taskUid"].as_u64().context("the response has no `taskUid`")?)
+        .await?;
+
+    let mut backup = server.spawn_backup(&url, &[])?;
+    server.interrupt_link(PAYLOAD_BYTES * 3 / 4).await?;
+    backup.kill().await?;
+    assert_eq!(server.list_objects("uploads").await?.len(), 1);
+    assert_eq!(server.list_objects("generations").await?, []);
+    server.link.sent_bytes.store(0, SeqCst);
+    server.link.max_bytes.store(u64::MAX, SeqCst);
+    cluster.run_command(&["backup", TARGET, "--url", &url]).await?;
+    let sent_bytes = server.link.sent_bytes.load(SeqCst);
+    assert!(sent_bytes < PAYLOAD_BYTES * 9 / 10, "the second run sent {sent_bytes} bytes");
+    assert_eq!(server.list_objects("uploads").await?, []);
+    restore_cluster(&mut cluster, &[]).await?;
+    assert_eq!(read_ids(&client).await?, [0]);
+
+    let files = server.list_objects("files").await?;
+    let (name, size) = files.iter().min_by_key(|(_, size)| *size).context("there is no file")?;
+    let request = reqwest::Client::new().put(format!("{}/files/{name}", server.filer_url));
+    request.body(vec![b'x'; *size as usize]).send().await?.error_for_status()?;
+    let error = restore_cluster(&mut cluster, &[]).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("{TARGET}/files/{name} is corrupt")), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn old_generations_are_deleted_unless_a_restore_reads_them() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("200").await?;
+    let url = cluster.get_client(0).url;
+    let (http, reader_url) = (reqwest::Client::new(), format!("{}/readers/1", server.filer_url));
+    let mut listings = Vec::new();
+    for (id, expected_count) in [1, 1, 2, 1].into_iter().enumerate() {
+        match id {
+            2 => drop(http.put(&reader_url).body("").send().await?.error_for_status()?),
+            3 => drop(http.delete(&reader_url).send().await?.error_for_status()?),
+            _ => {}
+        }
+        add_parts(&cluster, 0, id as u64..id as u64 + 1).await?;
+        cluster.run_command(&["backup", TARGET, "--keep-generations=1", "--url", &url]).await?;
+        assert_eq!(server.list_objects("generations").await?.len(), expected_count);
+        listings.push(server.list_objects("files").await?);
+    }
+    assert!(listings[2].iter().any(|file| !listings[3].contains(file)), "{listings:?}");
+    restore_cluster(&mut cluster, &[]).await?;
+    assert_eq!(read_ids(&cluster.get_client(0)).await?, [0, 1, 2, 3]);
+    Ok(())
+}
