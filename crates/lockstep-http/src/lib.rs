@@ -16,7 +16,9 @@ mod executor;
 mod metrics;
 mod openapi;
 mod parameters;
+mod query_counts;
 mod read;
+mod refused_writes;
 mod request;
 mod request_boundaries;
 mod response;
@@ -31,6 +33,7 @@ mod write;
 mod write_connection;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -47,6 +50,7 @@ pub use webhooks::parse_networks;
 /// The state that all requests share.
 pub struct Api {
     config: HttpConfig,
+    listen_address: SocketAddr,
     node: Arc<Node>,
     engine: Arc<Engine>,
     cluster_runtime: Handle,
@@ -59,6 +63,7 @@ pub struct Api {
     connections: connections::ConnectionTable,
     metrics: metrics::Metrics,
     search_log: search_log::SearchLog,
+    refused_writes: refused_writes::RefusedWrites,
     result_cache: ResultCache,
     task_stream_permits: Arc<tokio::sync::Semaphore>,
     is_shutting_down: AtomicBool,
@@ -68,6 +73,7 @@ impl Api {
     /// `cluster_runtime` drives `node`.
     pub fn new(
         config: HttpConfig,
+        listen_address: SocketAddr,
         executor: Executor,
         node: Arc<Node>,
         engine: Arc<Engine>,
@@ -85,10 +91,12 @@ impl Api {
             connections: Default::default(),
             metrics: metrics::Metrics::new(),
             search_log: search_log::SearchLog::new(config.slow_search_threshold),
+            refused_writes: Default::default(),
             result_cache: ResultCache::new(&config.memory_budget, config.result_cache_bytes),
             task_stream_permits: tokio::sync::Semaphore::new(task_stream::MAX_STREAM_COUNT).into(),
             is_shutting_down: AtomicBool::new(false),
             config,
+            listen_address,
             node,
             engine,
             cluster_runtime,
@@ -97,6 +105,7 @@ impl Api {
         changes::register_change_service(&api);
         read::register_sampler(&api);
         webhooks::start_dispatcher(api.clone())?;
+        routes::register_services(&api);
         Ok(api)
     }
 

@@ -1,5 +1,7 @@
 //! Replicated API key permissions. Key values derive from the master key and are never stored.
 
+use std::num::NonZeroU32;
+
 use lockstep_types::TimestampMicros;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,9 @@ pub struct ApiKey {
     /// The price lists that apply to every search with the key. They need cluster version 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub price_lists: Vec<String>,
+    /// For each node, shared with the key's tenant tokens. It needs cluster version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_searches_per_second: Option<NonZeroU32>,
     pub expires_at: Option<TimestampMicros>,
     /// Set by the state machine, like `updated_at`.
     pub created_at: TimestampMicros,

@@ -220,6 +220,7 @@ fn start_api_key_change(simulation: &Simulation, host: &Host) {
     let key = ApiKey {
         exclude_attributes: Vec::new(),
         price_lists: Vec::new(),
+        max_searches_per_second: None,
         uid: uid.clone(),
         name: None,
         description: None,

@@ -9,6 +9,7 @@
 mod disconnects;
 pub(crate) mod parse_budget;
 mod queue;
+mod search_rate;
 #[cfg(test)]
 mod tests;
 mod usage;

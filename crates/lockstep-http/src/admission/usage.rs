@@ -5,6 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
 
+use super::search_rate::Allowances;
+
 #[derive(Clone, Copy, strum::EnumCount)]
 pub(crate) enum Resource {
     /// An authorized request, which occupies a connection.
@@ -18,6 +20,7 @@ pub(crate) enum Resource {
 #[derive(Default)]
 pub(crate) struct Usage {
     counts: [AtomicUsize; <Resource as strum::EnumCount>::COUNT],
+    pub allowances: Allowances,
     /// Changed only under the lock of the search queue.
     pub(super) waiting_search_count: AtomicUsize,
     pub(super) search_permits: OnceLock<Semaphore>,

@@ -1,7 +1,10 @@
 //! Who sent a request, and what that sender may do.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Instant;
 
 use lockstep_index::Version;
 use lockstep_search::{ExcludedAttributes, PriceAccess, PriceLists, Restrictions};
@@ -50,6 +53,7 @@ impl Credential {
 pub(crate) struct Access {
     pub credential: Credential,
     pub(super) search_rules: Option<SearchRules>,
+    pub(super) token_search_rate: Option<NonZeroU32>,
 }
 
 impl Access {
@@ -80,6 +84,25 @@ impl Access {
         let matches = |pattern: &String| matches_index_pattern(pattern, index_uid);
         self.get_index_scope().is_none_or(|patterns| patterns.iter().any(matches))
             && self.search_rules.as_ref().is_none_or(|rules| rules.allows_index(index_uid))
+    }
+
+    /// Counts one search request toward `maxSearchesPerSecond` of the token and of the key.
+    pub(crate) fn check_search_rate(&self) -> ApiResult<()> {
+        let Some(key) = self.get_key() else { return Ok(()) };
+        let hash_rules = || BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.search_rules);
+        let token_limit = self.token_search_rate.map(|rate| (Some(hash_rules()), rate));
+        let key_limit = key.definition.max_searches_per_second.map(|rate| (None, rate));
+        if token_limit.or(key_limit).is_none() {
+            return Ok(());
+        }
+        let limits = token_limit.into_iter().chain(key_limit);
+        key.usage.allowances.take_search(limits, Instant::now()).map_err(|(rules_hash, rate)| {
+            let credential = if rules_hash.is_some() { "tenant token" } else { "API key" };
+            api_error!(
+                ErrorCode::TooManyRequests,
+                "The {credential} has exceeded its `maxSearchesPerSecond` of {rate}."
+            )
+        })
     }
 
     /// Validates and authorizes an index uid from a request body.

@@ -183,7 +183,7 @@ impl Authenticator {
         let key = keyring.find_by_value_hash(value_hash)?.clone();
         let (expires_at, revision) = (key.definition.expires_at, keyring.revision);
         let credential = Credential { key: Some(key), token_hash: None, expires_at, revision };
-        Some(Access { credential, search_rules: None })
+        Some(Access { credential, ..Access::default() })
     }
 
     fn find_token_access(&self, text: &str, hash: &blake3::Hash) -> ApiResult<Option<Access>> {
@@ -192,6 +192,7 @@ impl Authenticator {
         let Some(key) = keyring.find_by_uid(&token.get_key_uid()).cloned() else { return Ok(None) };
         let revision = keyring.revision;
         drop(keyring);
+        let token_search_rate = token.get_search_rate();
         let (search_rules, token_expiry) =
             token.verify(&key.values, self.node.get_cluster_time())?;
         let credential = Credential {
@@ -200,7 +201,7 @@ impl Authenticator {
             key: Some(key),
             revision,
         };
-        Ok(Some(Access { credential, search_rules: Some(search_rules) }))
+        Ok(Some(Access { credential, search_rules: Some(search_rules), token_search_rate }))
     }
 
     /// Clients retry a 503 on another node, but discard a key that gets 403.

@@ -1,6 +1,7 @@
 //! Tenant tokens: JSON Web Tokens, signed with an API key, that restrict searches.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -18,7 +19,7 @@ use crate::response::{ApiResult, api_error};
 
 /// The restrictions of a key or a rule, as [`normalize_claim_name`] returns them. RFC 7519 requires
 /// that any other unknown claim is ignored.
-const RESTRICTION_NAMES: [&str; 8] = [
+const RESTRICTION_NAMES: [&str; 9] = [
     "action",
     "excludeattribute",
     "excludedattribute",
@@ -26,6 +27,7 @@ const RESTRICTION_NAMES: [&str; 8] = [
     "filter",
     "index",
     "indexe",
+    "maxsearchespersecond",
     "pricelist",
 ];
 
@@ -42,6 +44,7 @@ struct Claims {
     search_rules: SearchRules,
     exp: Option<f64>,
     nbf: Option<f64>,
+    max_searches_per_second: Option<NonZeroU32>,
     aud: Option<IgnoredAny>,
     #[serde(flatten)]
     other_claims: BTreeMap<String, IgnoredAny>,
@@ -63,7 +66,8 @@ impl Claims {
         if let Some(name) = self.other_claims.keys().find(is_restriction) {
             return Err(build_decode_error(format!(
                 "the top-level claim `{name}` restricts nothing. Put index patterns, `filter`, \
-                 `excludeAttributes` and `priceLists` in `searchRules`, and the expiry in `exp`"
+                 `excludeAttributes` and `priceLists` in `searchRules`, the expiry in `exp`, and \
+                 the rate limit in `maxSearchesPerSecond`"
             )));
         }
         for values in self.search_rules.iterate_rules().filter_map(|it| it.price_lists.as_deref()) {
@@ -77,7 +81,7 @@ impl Claims {
 }
 
 /// Unknown fields are refused: a misspelled `filter` would expose every document.
-#[derive(Deserialize)]
+#[derive(Deserialize, Hash)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub(super) struct SearchRule {
     filter: Option<Value>,
@@ -85,7 +89,7 @@ pub(super) struct SearchRule {
     price_lists: Option<Vec<Value>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, Hash)]
 #[serde(
     untagged,
     expecting = "`searchRules` must list index patterns or map them to objects with \
@@ -205,6 +209,10 @@ impl<'a> TenantToken<'a> {
 
     pub(super) fn get_key_uid(&self) -> String {
         self.claims.api_key_uid.to_ascii_lowercase()
+    }
+
+    pub(super) fn get_search_rate(&self) -> Option<NonZeroU32> {
+        self.claims.max_searches_per_second
     }
 
     /// Checks that one of `key_values` signed the token, and that it is valid at `now`. Returns its

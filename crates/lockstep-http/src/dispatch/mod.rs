@@ -120,6 +120,10 @@ async fn serve_and_record(api: &Api, request: &mut Request) -> Response {
     let error = response.extensions().get::<ApiError>();
     let status = response.status().as_u16();
     api.metrics.record_request(request.route, status, error, duration);
+    // Without a valid key, anybody could fill the list.
+    if let Some(error) = error.filter(|_| request.route.registers_task && request.is_authorized()) {
+        api.refused_writes.record_refusal(&api.node.config().name, request, error);
+    }
     // The route template is logged instead of the path, which can contain an API key.
     let (method, route) = (request.route.method.as_str(), request.route.path.as_str());
     let code = error.map(|error| error.code.as_str());

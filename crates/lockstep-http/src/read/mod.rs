@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::Api;
 use crate::admission::MAX_WAIT_DURATION;
+use crate::auth::Action;
 use crate::config::MAX_REQUEST_BODY_BYTES;
 use crate::request::{ReadParser, ReadPlan, Request};
 use crate::response::ApiResult;
@@ -66,6 +67,10 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
     let parsed = parse_read(api, request, parse).await.and_then(|(body, plan, wait_timeout)| {
         Ok((body, options::resolve_options(request, &plan, mode)?, plan.execute, wait_timeout))
     });
+    // The node that forwards a search has counted it. A refusal after the body keeps the connection open.
+    if let (Ok(access), None, Some(Action::Search)) = (&access, terms, request.route.action) {
+        access.check_search_rate()?;
+    }
     let (body, options, execute, wait_timeout) = match parsed {
         Ok(parsed) => parsed,
         Err(error) => return access.and(Err(error)),

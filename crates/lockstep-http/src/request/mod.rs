@@ -91,6 +91,11 @@ impl Request {
         Some(self.index_uid.as_str()).filter(|index_uid| !index_uid.is_empty())
     }
 
+    /// Whether a client's request has passed [`Self::authorize`].
+    pub(crate) fn is_authorized(&self) -> bool {
+        self.busy_guard.is_some()
+    }
+
     pub(crate) fn get_client_socket(&self) -> Option<ClientSocket> {
         self.connection.as_ref().map(|connection| *connection.client_socket.lock())
     }

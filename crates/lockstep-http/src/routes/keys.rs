@@ -1,6 +1,7 @@
 //! API key management.
 
 use std::cmp::Reverse;
+use std::num::NonZeroU32;
 
 use hyper::StatusCode;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body};
@@ -24,8 +25,8 @@ use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp, parse_timestamp};
 
-/// A member of an earlier version would ignore a key's `priceLists`.
-const PRICE_LIST_CLUSTER_VERSION: u32 = 4;
+/// A member of an earlier version would ignore a key's `priceLists` and `maxSearchesPerSecond`.
+const RESTRICTION_CLUSTER_VERSION: u32 = 4;
 
 const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
     (
@@ -56,6 +57,8 @@ pub(super) struct KeyObject {
     exclude_attributes: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty", default)]
     price_lists: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none", default)]
+    max_searches_per_second: Option<NonZeroU32>,
     expires_at: Option<DateTimeText>,
     created_at: DateTimeText,
     updated_at: DateTimeText,
@@ -81,6 +84,8 @@ impl Parameters for KeyCreation {
             .describe("Patterns of attributes that the holder cannot read. A leading `!` includes again.");
         fields.add_with("priceLists", &mut key.price_lists, InvalidApiKeyPriceLists, check_price_lists)
             .describe("The price lists that apply to every search with the key and its tenant tokens.");
+        fields.add_with("maxSearchesPerSecond", &mut key.max_searches_per_second, InvalidApiKeyMaxSearchesPerSecond, check_search_rate)
+            .describe("The search requests per second that each node takes from the key and its tenant tokens.");
         fields.add_with("expiresAt", &mut key.expires_at, InvalidApiKeyExpiresAt, parse_expiry)
             .require(MissingApiKeyExpiresAt)
             .describe("An RFC 3339 date or date-time, or `null` for a key that does not expire.");
@@ -104,6 +109,7 @@ impl Parameters for KeyUpdate {
         fields.add_immutable("indexes", ImmutableApiKeyIndexes);
         fields.add_immutable("excludeAttributes", ImmutableApiKeyExcludeAttributes);
         fields.add_immutable("priceLists", ImmutableApiKeyPriceLists);
+        fields.add_immutable("maxSearchesPerSecond", ImmutableApiKeyMaxSearchesPerSecond);
         fields.add_immutable("expiresAt", ImmutableApiKeyExpiresAt);
         fields.add_immutable("createdAt", ImmutableApiKeyCreatedAt);
         fields.add_immutable("updatedAt", ImmutableApiKeyUpdatedAt);
@@ -121,6 +127,7 @@ fn render_key(master_key: &str, key: &ApiKey) -> KeyObject {
         indexes: key.indexes.clone(),
         exclude_attributes: key.exclude_attributes.clone(),
         price_lists: key.price_lists.clone(),
+        max_searches_per_second: key.max_searches_per_second,
         expires_at: key.expires_at.map(format_expiry),
         created_at: format_timestamp(key.created_at),
         updated_at: format_timestamp(key.updated_at),
@@ -206,6 +213,12 @@ fn check_price_lists(lists: Option<PriceLists>) -> Result<Vec<String>, Rejection
     Ok(lists.map(PriceLists::check_not_empty).transpose()?.unwrap_or_default().0)
 }
 
+fn check_search_rate(rate: Option<usize>) -> Result<Option<NonZeroU32>, Rejection> {
+    let Some(rate) = rate else { return Ok(None) };
+    let valid_rate = u32::try_from(rate).ok().and_then(NonZeroU32::new);
+    Ok(Some(valid_rate.ok_or_else(|| format!("expected 1 to {}, but found {rate}.", u32::MAX))?))
+}
+
 fn parse_expiry(text: Option<String>) -> Result<Option<TimestampMicros>, Rejection> {
     let Some(text) = text else { return Ok(None) };
     let expiry = parse_timestamp(&text);
@@ -251,10 +264,12 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access
     }
     validate_permissions(&key.actions, &key.indexes)?;
     let cluster_version = api.node.read_state(|state| state.cluster_version());
-    if !key.price_lists.is_empty() && cluster_version < PRICE_LIST_CLUSTER_VERSION {
+    let name = (key.max_searches_per_second.map(|_| "maxSearchesPerSecond"))
+        .or(key.price_lists.first().map(|_| "priceLists"));
+    if let Some(name) = name.filter(|_| cluster_version < RESTRICTION_CLUSTER_VERSION) {
         return Err(api_error!(
             FeatureNotEnabled,
-            "`priceLists` needs cluster version {PRICE_LIST_CLUSTER_VERSION}, and the cluster has \
+            "`{name}` needs cluster version {RESTRICTION_CLUSTER_VERSION}, and the cluster has \
              version {cluster_version}. Upgrade every node first."
         ));
     }

@@ -9,6 +9,7 @@ mod documents;
 mod features;
 mod indexes;
 mod keys;
+mod member_reports;
 mod metrics;
 mod search;
 mod settings;
@@ -29,6 +30,8 @@ use lockstep_search::{
 };
 use serde_json::{Map, Value};
 
+pub(crate) use self::member_reports::register_services;
+use self::member_reports::{NodeUrl, QueryCount, Report};
 use self::table::RouteTable;
 use crate::Api;
 use crate::auth::Access;
@@ -36,6 +39,7 @@ use crate::auth::Action::*;
 use crate::openapi::build_openapi_document;
 use crate::openapi::responses::*;
 use crate::parameters::{Page, Pagination};
+use crate::refused_writes::RefusedWrite;
 use crate::request::Handler::{self, Constant, Read, Unsupported};
 use crate::request::{Request, Route};
 use crate::response::{ApiResult, respond_ok};
@@ -92,6 +96,10 @@ fn add_search_routes(table: &mut RouteTable) {
         .with_summary("List the node's recent slow searches, and those that found nothing")
         .with_query(&["indexUid", "limit"])
         .with_response::<search::SearchLogObject>();
+    table.add_to_index("GET /analytics/queries", StatsGet, call!(member_reports::list_query_counts))
+        .with_summary("List the most frequent queries, or those without hits, over all nodes")
+        .with_query(&["empty", "limit"])
+        .with_response::<Report<QueryCount>>();
 }
 
 #[rustfmt::skip]
@@ -327,6 +335,13 @@ fn add_cluster_routes(table: &mut RouteTable) {
     table.add("POST /cluster/restore-versions/{indexUid}", ClusterUpdate, call!(backups::restore_versions))
         .with_task("Give a restored copy of an index the versions of its documents")
         .with_json_body::<serde_json::Map<String, serde_json::Value>>();
+    table.add("GET /cluster/urls", ClusterGet, call!(member_reports::list_urls))
+        .with_summary("List the URL of each member's API")
+        .with_response::<Report<NodeUrl>>();
+    table.add("GET /refused-writes", ClusterGet, call!(member_reports::list_refused_writes))
+        .with_summary("List the recent writes that got an error instead of a task, over all nodes")
+        .with_query(&["limit"])
+        .with_response::<Report<RefusedWrite>>();
     table.add("POST /cluster/verify", ClusterUpdate, call!(cluster::verify_replicas))
         .with_summary("Recompute checksums and digests on every member")
         .with_response::<cluster::Verification>();

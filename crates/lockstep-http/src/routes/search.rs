@@ -85,7 +85,9 @@ fn finish_search(
 ) -> ApiResult<Vec<u8>> {
     let record_queries = |queries: &[ExecutedQuery<'_>]| {
         let key_uid = context.access.credential.get_key_uid();
-        context.api.search_log.record_request(queries, start_time.elapsed(), key_uid, excerpt);
+        let header = context.request.head.headers.get("lockstep-analytics");
+        let (log, is_counted) = (&context.api.search_log, header.is_none_or(|it| it != "false"));
+        log.record_request(queries, start_time.elapsed(), key_uid, excerpt, is_counted);
     };
     let has_request_uid = match request {
         ReadRequest::Search { index_uid, request } => {

@@ -141,8 +141,14 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
         tracing::error!(panic_message, "a background task panicked; exiting");
         std::process::exit(1)
     });
-    let api =
-        Api::new(http, executor, node.clone(), engine.clone(), cluster_runtime.handle().clone())?;
+    let api = Api::new(
+        http,
+        http_address,
+        executor,
+        node.clone(),
+        engine.clone(),
+        cluster_runtime.handle().clone(),
+    )?;
     purge_thread_api.get_or_init(|| api.clone());
     cluster_runtime.block_on(node.wait_for_startup());
     let (name, version) = (&node.config().name, env!("CARGO_PKG_VERSION"));

@@ -37,6 +37,7 @@ mod tenant_tokens;
 mod transport;
 mod unsupported_requests;
 mod upgrades;
+mod usage;
 #[path = "../faults/webhook_receiver.rs"]
 mod webhook_receiver;
 mod webhooks;
