@@ -16,15 +16,26 @@ import { getParameter, getParameters } from "./state.js";
 const CHOICE_PREFIX = "facet.";
 const QUERY_PREFIX = "facetQuery.";
 const MAX_VALUE_COUNT = 8;
+const BOUND_OPERATORS = { min: ">=", max: "<=" };
+const BOUND_PATTERN = /^(min|max)\./;
 
 /** @type {(text: string) => string} */
 export const quoteText = (text) => `"${text.replace(/["\\]/g, "\\$&")}"`;
 
 /** @type {() => string[]} */
-export const listChosenFacets = () =>
-  [...new Set(getParameters().keys())]
-    .filter((name) => name.startsWith(CHOICE_PREFIX))
-    .map((name) => name.slice(CHOICE_PREFIX.length));
+export function listChosenFacets() {
+  const parameterNames = [...getParameters().keys()].filter(
+    (name) => name.startsWith(CHOICE_PREFIX) || BOUND_PATTERN.test(name),
+  );
+  return [...new Set(parameterNames.map((name) => name.slice(name.indexOf(".") + 1)))];
+}
+
+/** @type {(name: string) => string[]} */
+const listBoundConditions = (name) =>
+  Object.entries(BOUND_OPERATORS).flatMap(([bound, operator]) => {
+    const value = parseFloat(getParameter(`${bound}.${name}`));
+    return Number.isFinite(value) ? [`${quoteText(name)} ${operator} ${value}`] : [];
+  });
 
 /** @type {(name: string) => string[]} */
 const listChosenValues = (name) => getParameters().getAll(CHOICE_PREFIX + name);
@@ -36,7 +47,11 @@ const listChosenValues = (name) => getParameters().getAll(CHOICE_PREFIX + name);
 export function addChoices(base, ignoredName) {
   const groups = listChosenFacets()
     .filter((name) => name !== ignoredName)
-    .map((name) => listChosenValues(name).map((it) => `${quoteText(name)} = ${quoteText(it)}`));
+    .flatMap((name) => [
+      listChosenValues(name).map((it) => `${quoteText(name)} = ${quoteText(it)}`),
+      ...listBoundConditions(name),
+    ])
+    .filter((group) => group.length);
   return { ...base, filter: [...base.filter, ...groups] };
 }
 
@@ -69,6 +84,16 @@ function createChoice(name, value, count) {
   );
 }
 
+/** @type {(name: string, bound: string, label: string, limit: number | undefined) => HTMLElement} */
+const createBoundInput = (name, bound, label, limit) =>
+  setAttributes(createElement("input", ""), {
+    type: "number",
+    step: "any",
+    name: `${bound}.${name}`,
+    placeholder: limit ?? "",
+    "aria-label": `${label} ${name}`,
+  });
+
 /**
  * `result` counts the documents that match `base` and the choices in the other facets.
  * @type {(uid: string, name: string, base: Selection, result: FacetResult, signal: AbortSignal) => Promise<HTMLElement>}
@@ -78,8 +103,12 @@ export async function createFacet(uid, name, base, result, signal) {
   const range = new Map(Object.entries(result.facetStats ?? {})).get(name);
   const chosenValues = listChosenValues(name);
   const hasMore = counts.size > MAX_VALUE_COUNT;
-  if (range && hasMore && !chosenValues.length)
-    return createCard(name, `${range.min} to ${range.max}`);
+  const isNumeric = range && [...counts.keys()].every((value) => Number.isFinite(Number(value)));
+  if (listBoundConditions(name).length || (isNumeric && hasMore && !chosenValues.length)) {
+    const minimum = createBoundInput(name, "min", "Minimum", range?.min);
+    const maximum = createBoundInput(name, "max", "Maximum", range?.max);
+    return createCard(name, createElement("div", "range", minimum, "to", maximum));
+  }
 
   const query = getParameter(QUERY_PREFIX + name);
   /** @type {HTMLElement[]} */

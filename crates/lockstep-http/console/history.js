@@ -1,6 +1,6 @@
 // Listings of tasks, batches, and slow and empty searches.
 
-import { fetchJson, sendRequest } from "./api.js";
+import { fetchJson, ignoreForbidden, sendRequest } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -34,11 +34,13 @@ import { getParameter } from "./state.js";
  * @property {string | null} duration
  * @property {string} startedAt
  *
+ * @typedef {{refusedAt: string, node: string, request: string, message: string, count: number}} RefusedWrite
  * @typedef {{searchedAt: string, indexUid: string, q: string, totalHits: number, durationMs: number, request: string}} LoggedSearch
  */
 
 const PAGE_SIZE = 25;
 const MAX_ARRAY_LENGTH = 10;
+const MAX_REFUSED_WRITE_COUNT = 5;
 
 /** @type {(status: string) => HTMLElement} */
 const createStatusBadge = (status) =>
@@ -67,8 +69,8 @@ function showListing(summary, ...cards) {
   setContent("content", ...cards);
 }
 
-/** @type {<T>(names: [string, string], signal: AbortSignal, headings: string[], createRow: (item: T) => Content[]) => Promise<void>} */
-async function renderListing([singular, path], signal, headings, createRow) {
+/** @type {<T>(names: [string, string], signal: AbortSignal, headings: string[], createRow: (item: T) => Content[], otherCards?: Promise<HTMLElement[]>) => Promise<void>} */
+async function renderListing([singular, path], signal, headings, createRow, otherCards) {
   const cursorName = `${path}From`;
   const parameters = Object.entries({
     limit: String(PAGE_SIZE),
@@ -77,11 +79,15 @@ async function renderListing([singular, path], signal, headings, createRow) {
     indexUids: getParameter("taskIndex").trim(),
     statuses: getParameter("status"),
   }).filter(([, value]) => value);
-  const response = await sendRequest(`${path}?${new URLSearchParams(parameters)}`, signal);
+  const [response, cards = []] = await Promise.all([
+    sendRequest(`${path}?${new URLSearchParams(parameters)}`, signal),
+    otherCards,
+  ]);
   const page = await response.json();
   const badge = createFreshnessBadge(response.headers.get("lockstep-stale") === "true");
   showListing(
     [badge, ` ${formatCount(page.total, singular, path)}`],
+    ...cards,
     createCard("", createTable(headings, page.results.map(createRow))),
   );
   setContent(
@@ -91,10 +97,31 @@ async function renderListing([singular, path], signal, headings, createRow) {
   );
 }
 
+/** @type {(signal: AbortSignal) => Promise<HTMLElement[]>} */
+async function createRefusedWrites(signal) {
+  if (["tasksFrom", "taskUid", "status"].some(getParameter)) return [];
+  /** @type {{results: RefusedWrite[]} | undefined} */
+  const report = await ignoreForbidden(fetchJson("refused-writes", signal));
+  const indexUid = getParameter("taskIndex").trim();
+  const rows = (report?.results ?? [])
+    .filter(({ request }) => !indexUid || request.split("/")[2] === indexUid)
+    .slice(0, indexUid ? PAGE_SIZE : MAX_REFUSED_WRITE_COUNT)
+    .map(({ refusedAt, node, request, count, message }) => [
+      formatTime(refusedAt),
+      ...[node, request, String(count)].map((text) => createElement("span", "name", text)),
+      createLongText(message),
+    ]);
+  const table = createTable(["Time", "Node", "Request", "Count", "Error"], rows);
+  return rows.length
+    ? [createCard("Latest writes that got an error instead of a task", table)]
+    : [];
+}
+
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export function renderTasks(signal) {
   const headings = ["Task", "Status", "Type", "Index", "Batch", "Enqueued", "Duration", "Details"];
-  return renderListing(["task", "tasks"], signal, headings, (/** @type {Task} */ task) => [
+  /** @type {(task: Task) => Content[]} */
+  const createRow = (task) => [
     String(task.uid),
     createStatusBadge(task.status),
     task.type,
@@ -103,7 +130,8 @@ export function renderTasks(signal) {
     formatTime(task.enqueuedAt),
     formatIsoDuration(task.duration),
     createLongText(task.error?.message ?? createValue(task.details, MAX_ARRAY_LENGTH)),
-  ]);
+  ];
+  return renderListing(["task", "tasks"], signal, headings, createRow, createRefusedWrites(signal));
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */

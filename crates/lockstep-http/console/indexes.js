@@ -18,7 +18,14 @@ export async function selectIndex(signal) {
   setContent("index-list", ...uids.map((uid) => new Option(uid)));
   const uid = getParameter("index").trim() || uids[0];
   if (!uid && page) throw new Error("There is no index yet. Create one with `lockstep import`.");
-  if (!uid) throw new Error("This API key cannot list indexes. Enter the name of one to search.");
+  if (!uid) {
+    const maySearch = await ignoreForbidden(fetchJson("multi-search", signal, { queries: [] }));
+    throw new Error(
+      maySearch
+        ? "This API key cannot list indexes. Enter the name of one to search."
+        : "The API key is invalid, or may neither search nor list indexes.",
+    );
+  }
   updateParameters((parameters) => parameters.set("index", uid));
   return uid;
 }

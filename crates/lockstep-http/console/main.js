@@ -1,18 +1,17 @@
 // View selection, refresh scheduling, error display, and the binding of controls to the URL.
 
-import { getApiKey } from "./api.js";
+import { ConnectionError, getApiKey, requestEvents } from "./api.js";
 import { renderCluster } from "./cluster.js";
-import { getElement } from "./dom.js";
+import { getElement, setContent } from "./dom.js";
 import { renderBatches, renderSearchLog, renderTasks } from "./history.js";
 import { renderSettings } from "./indexes.js";
+import { createNodeLinks, expireNodeUrls, refreshNodeUrls } from "./nodes.js";
 import { renderSearch } from "./search.js";
 import { deleteParameters, getParameters, updateParameters } from "./state.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-/** After this time without an answer, what is on screen can no longer be called current. */
-const OUTDATED_TIMEOUT_MS = 2500;
 const API_KEY_ITEM = "lockstep-api-key";
-const FILTER_PATTERN = /^(filter|page|make|model|year|facet\..*|facetQuery\..*)$/;
+const FILTER_PATTERN = /^(filter|page|make|model|year|facet\..*|facetQuery\..*|(min|max)\..*)$/;
 
 const VIEWS = new Map([
   ["search", renderSearch],
@@ -25,7 +24,7 @@ const VIEWS = new Map([
 
 /** The parameters that a change of another one invalidates, besides the positions in listings. */
 const DEPENDENT_PARAMETERS = new Map([
-  ["index", new RegExp(`^(sort|priceLists)$|${FILTER_PATTERN.source}`)],
+  ["index", new RegExp(`^(sort|priceLists|allFacets)$|${FILTER_PATTERN.source}`)],
   ["make", /^(model|year)$/],
   ["model", /^year$/],
 ]);
@@ -38,12 +37,12 @@ function clearOutput() {
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
 }
 
-/** @type {(message: string) => void} */
-function showError(message) {
-  if (message) clearOutput();
-  const banner = getElement("error", HTMLElement);
-  if (banner.textContent !== message) banner.textContent = message;
-  banner.hidden = !message;
+/** @type {(error: Error | undefined) => void} */
+function showError(error) {
+  if (error) clearOutput();
+  const links = error instanceof ConnectionError ? createNodeLinks() : [];
+  setContent("error", error?.message ?? "", ...links);
+  getElement("error", HTMLElement).hidden = !error;
 }
 
 /** @type {(target: unknown) => target is HTMLInputElement | HTMLSelectElement} */
@@ -72,15 +71,17 @@ async function refreshView() {
   const view = VIEWS.has(location.hash.slice(1)) ? location.hash.slice(1) : "search";
   for (const element of document.querySelectorAll("[data-views]"))
     element.toggleAttribute("hidden", !element.matches(`[data-views~=${view}]`));
-  for (const link of document.links) link.ariaCurrent = link.hash === `#${view}` ? "page" : null;
+  for (const link of document.querySelectorAll("a"))
+    link.ariaCurrent = link.matches(`[href="#${view}"]`) ? "page" : null;
   copyParametersToControls();
 
-  const showTimeout = () => signal.aborted || showError(`Waiting for ${location.host}…`);
-  const timer = setTimeout(showTimeout, OUTDATED_TIMEOUT_MS);
+  const showDelay = () => showError(new ConnectionError(`Waiting for ${location.host}…`));
+  requestEvents.addEventListener("delay", showDelay, { signal });
   const error = await VIEWS.get(view)?.(signal).catch((error) => error);
-  clearTimeout(timer);
+  requestEvents.removeEventListener("delay", showDelay);
   if (signal.aborted) return;
-  showError(error?.message ?? "");
+  showError(error);
+  if (!error) refreshNodeUrls();
   copyParametersToControls();
   setTimeout(() => signal.aborted || document.hidden || refreshView(), REFRESH_INTERVAL_MS);
 }
@@ -94,7 +95,7 @@ function restartView() {
 addEventListener("input", ({ target }) => {
   if (!isControl(target)) return;
   const { name, value } = target;
-  deleteParameters(/^(page|tasksFrom|batchesFrom)$/);
+  deleteParameters(/^(page|document|tasksFrom|batchesFrom)$/);
   const dependents = DEPENDENT_PARAMETERS.get(name);
   if (dependents) deleteParameters(dependents);
   updateParameters((parameters) => {
@@ -116,6 +117,7 @@ addEventListener("click", ({ target }) => {
 keyInput.addEventListener("input", () => {
   sessionStorage.setItem(API_KEY_ITEM, getApiKey());
   for (const id of ["index-list", "sort"]) getElement(id, HTMLElement).replaceChildren();
+  expireNodeUrls();
   restartView();
 });
 addEventListener("hashchange", restartView);

@@ -3,6 +3,7 @@
 import { fetchJson, getApiKey, ignoreForbidden } from "./api.js";
 import {
   createCard,
+  createElement,
   createFreshnessBadge,
   createPageButton,
   getElement,
@@ -22,17 +23,21 @@ import { VEHICLE_FACETS, createVehicleSelector, getVehicleFilter } from "./vehic
  * @property {string | null} distinctAttribute
  * @property {string} [priceListIndex]
  * @property {{maxTotalHits: number}} pagination
+ * @property {{maxValuesPerFacet: number}} faceting
  *
- * @typedef {FacetResult & {hits: {_formatted?: object}[], totalHits: number, totalPages: number, processingTimeMs: number}} Result
+ * @typedef {FacetResult & {hits: (Record<string, unknown> & {_formatted?: object})[], metadata: {primaryKey: string}, totalHits: number, totalPages: number, processingTimeMs: number}} Result
  * @typedef {{results: Result[], lastAppliedTaskUid: number | null, stale: boolean, stalenessMs: number}} MultiSearchResponse
  */
 
 const DEFAULT_MAX_TOTAL_HITS = 1000;
+const DEFAULT_MAX_FACET_VALUES = 100;
 const MAX_FACET_COUNT = 12;
 const MAX_ARRAY_LENGTH = 6;
 const FACET_CACHE_DURATION_MS = 30_000;
 
 let facetCache = { key: "", expiryTime: 0, names: /** @type {string[]} */ ([]) };
+/** The last search that got an answer, and the typed filter in it. */
+let lastSearch = { body: "", uid: "", filterText: "" };
 
 /**
  * Finds the facets by a search, which also works with a search-only key and for nested attributes.
@@ -87,11 +92,60 @@ const createPageButtons = (page, pageCount) => [
   createPageButton("Next", "page", page < pageCount ? page + 1 : undefined),
 ];
 
-/** @type {(signal: AbortSignal) => Promise<void>} */
+/**
+ * Returns the summaries of the hits, or all of the one that is open.
+ * @type {(result: Result) => HTMLElement[]}
+ */
+function createHits({ hits, metadata }) {
+  // The primary key may not be displayed.
+  const ids = hits.map((hit, index) => String(hit[metadata.primaryKey] ?? `#${index}`));
+  const openId = getParameter("document");
+  if (openId) {
+    const hit = hits[ids.indexOf(openId)];
+    const content = hit ? createValue(hit._formatted ?? hit) : `This page no longer has ${openId}.`;
+    return [
+      createCard(
+        "",
+        content,
+        createElement("div", "", createPageButton("All hits", "document", "")),
+      ),
+    ];
+  }
+  return hits.map((hit, index) =>
+    createCard(
+      "",
+      createValue(hit._formatted ?? hit, MAX_ARRAY_LENGTH),
+      createPageButton("Open", "document", ids[index]),
+    ),
+  );
+}
+
+/**
+ * While the typed filter is invalid, the last valid one stays in effect.
+ * @type {(signal: AbortSignal) => Promise<void>}
+ */
 export async function renderSearch(signal) {
   const uid = await selectIndex(signal);
   /** @type {Settings | undefined} */
   const settings = await ignoreForbidden(fetchJson(getIndexPath(uid, "settings"), signal));
+  const filterText = getParameter("filter").trim();
+  try {
+    await renderResults(uid, settings, filterText, signal);
+    setContent("notice");
+  } catch (error) {
+    if (!(error instanceof Error && error.cause === "invalid_search_filter")) throw error;
+    const validText =
+      lastSearch.uid === uid && lastSearch.filterText !== filterText ? lastSearch.filterText : "";
+    await renderResults(uid, settings, validText, signal);
+    const effect = validText
+      ? `The hits are filtered by \`${validText}\`.`
+      : "The filter is not applied.";
+    setContent("notice", `${effect} ${error.message}`);
+  }
+}
+
+/** @type {(uid: string, settings: Settings | undefined, filterText: string, signal: AbortSignal) => Promise<void>} */
+async function renderResults(uid, settings, filterText, signal) {
   renderSortOrders(settings);
   getElement("price-lists", HTMLElement).hidden =
     !settings?.priceListIndex && !getParameter("priceLists");
@@ -99,9 +153,11 @@ export async function renderSearch(signal) {
   const hasVehicles = VEHICLE_FACETS.every((name) => allNames.includes(name));
   const otherNames = allNames.filter((name) => !(hasVehicles && VEHICLE_FACETS.includes(name)));
   const chosenNames = listChosenFacets();
-  const names = [...new Set([...otherNames.slice(0, MAX_FACET_COUNT), ...chosenNames])];
+  const shownNames = getParameter("allFacets") ? otherNames : otherNames.slice(0, MAX_FACET_COUNT);
+  const names = [...new Set([...shownNames, ...chosenNames])];
+  const hiddenCount = otherNames.filter((name) => !names.includes(name)).length;
 
-  const filter = [getParameter("filter").trim(), ...getVehicleFilter()].filter(Boolean);
+  const filter = [filterText, ...getVehicleFilter()].filter(Boolean);
   const priceLists = getParameter("priceLists")
     .split(",")
     .map((list) => list.trim())
@@ -127,14 +183,26 @@ export async function renderSearch(signal) {
       limit: 0,
     })),
   ];
+  const body = JSON.stringify(queries);
   /** @type {MultiSearchResponse} */
-  const response = await fetchJson("multi-search", signal, { queries });
+  const response = await fetchJson(
+    "multi-search",
+    signal,
+    { queries },
+    {
+      "meili-include-metadata": "true",
+      // A refresh is no new search.
+      "lockstep-analytics": String(body !== lastSearch.body),
+    },
+  );
+  lastSearch = { body, uid, filterText };
+  const facetPageSize = settings?.faceting.maxValuesPerFacet ?? DEFAULT_MAX_FACET_VALUES;
   const [result] = response.results;
   /** @type {(name: string) => Result} */
   const findFacetResult = (name) => response.results[chosenNames.indexOf(name) + 1];
   const [total, vehicleSelector, facets] = await Promise.all([
     describeTotal(uid, settings, addChoices(base), result, signal),
-    hasVehicles ? createVehicleSelector(uid, signal) : [],
+    hasVehicles ? createVehicleSelector(uid, facetPageSize, signal) : [],
     Promise.all(names.map((name) => createFacet(uid, name, base, findFacetResult(name), signal))),
   ]);
   signal.throwIfAborted();
@@ -148,8 +216,15 @@ export async function renderSearch(signal) {
     ` · at most ${formatDuration(response.stalenessMs)} old`,
   );
   setContent("vehicle", ...vehicleSelector);
-  setContent("facets", ...facets);
-  const hits = result.hits.map((hit) => createValue(hit._formatted ?? hit, MAX_ARRAY_LENGTH));
-  setContent("hits", ...hits.map((hit) => createCard("", hit)));
-  setContent("pages", ...createPageButtons(page, result.totalPages));
+  const moreButton = createPageButton(
+    `Show ${formatCount(hiddenCount, "more facet")}`,
+    "allFacets",
+    1,
+  );
+  setContent("facets", ...facets, ...(hiddenCount ? [moreButton] : []));
+  setContent("hits", ...createHits(result));
+  setContent(
+    "pages",
+    ...(getParameter("document") ? [] : createPageButtons(page, result.totalPages)),
+  );
 }

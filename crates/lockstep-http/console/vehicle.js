@@ -33,6 +33,28 @@ async function countMatches(uid, queries, signal) {
   return /** @type {{results: []}} */ (await fetchJson("multi-search", signal, body)).results;
 }
 
+/**
+ * Returns all values of `field` in the elements of `make`. A facet has only `pageSize` of them.
+ * @type {(uid: string, field: string, make: string, pageSize: number, signal: AbortSignal) => Promise<string[]>}
+ */
+async function listValues(uid, field, make, pageSize, signal) {
+  /** @type {Set<string>} */
+  const values = new Set();
+  for (;;) {
+    const conditions = [
+      make && `make = ${quoteText(make)}`,
+      values.size && `${field} NOT IN [${[...values].map(quoteText)}]`,
+    ].filter(Boolean);
+    const filter = conditions.length ? `fits.{${conditions.join(" AND ")}}` : undefined;
+    const [result] = await countMatches(uid, [{ facets: [`fits.${field}`], filter }], signal);
+    const page = Object.keys(result.facetDistribution?.[`fits.${field}`] ?? {});
+    const previousCount = values.size;
+    for (const value of page) values.add(value);
+    if (page.length < pageSize || values.size === previousCount)
+      return [...values].sort(new Intl.Collator("en", { numeric: true }).compare);
+  }
+}
+
 /** @type {(name: string, label: string, values: string[]) => HTMLElement} */
 function createSelect(name, label, values) {
   const options = [...new Set([...values, getParameter(name)])].filter(Boolean);
@@ -47,16 +69,16 @@ function createSelect(name, label, values) {
 
 /**
  * Offers only the combinations that some part fits.
- * @type {(uid: string, signal: AbortSignal) => Promise<HTMLElement[]>}
+ * @type {(uid: string, pageSize: number, signal: AbortSignal) => Promise<HTMLElement[]>}
  */
-export async function createVehicleSelector(uid, signal) {
+export async function createVehicleSelector(uid, pageSize, signal) {
   const [make, model] = [getParameter("make"), getParameter("model")];
-  const queries = [
-    { facets: ["fits.make"] },
-    make && { facets: ["fits.model"], filter: buildFilter(make) },
-    model && { facets: ["fits.yearFrom", "fits.yearTo"], filter: buildFilter(make, model) },
-  ].filter((query) => query !== "");
-  const [makes, models, bounds] = await countMatches(uid, queries, signal);
+  const boundQuery = { facets: ["fits.yearFrom", "fits.yearTo"], filter: buildFilter(make, model) };
+  const [makes, models, [bounds]] = await Promise.all([
+    listValues(uid, "make", "", pageSize, signal),
+    make ? listValues(uid, "model", make, pageSize, signal) : [],
+    model ? countMatches(uid, [boundQuery], signal) : [],
+  ]);
   const firstYear = bounds?.facetStats?.["fits.yearFrom"]?.min ?? 1;
   const lastYear = bounds?.facetStats?.["fits.yearTo"]?.max ?? 0;
   const length = Math.min(lastYear - firstYear + 1, MAX_YEAR_COUNT);
@@ -65,8 +87,8 @@ export async function createVehicleSelector(uid, signal) {
   const yearCounts = years.length ? await countMatches(uid, yearQueries, signal) : [];
   const fittingYears = years.filter((_, index) => yearCounts[index].estimatedTotalHits);
   return [
-    createSelect("make", "Make", Object.keys(makes.facetDistribution?.["fits.make"] ?? {})),
-    createSelect("model", "Model", Object.keys(models?.facetDistribution?.["fits.model"] ?? {})),
+    createSelect("make", "Make", makes),
+    createSelect("model", "Model", models),
     createSelect("year", "Year", fittingYears.map(String)),
   ];
 }

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = embed_files!(
     "indexes.js",
     "latency.js",
     "main.js",
+    "nodes.js",
     "plot.js",
     "search.js",
     "state.js",

@@ -5,10 +5,11 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
-import { Cluster, MASTER_KEY, waitUntil } from "./cluster.js";
+import { Cluster, MASTER_KEY, callApi, waitUntil } from "./cluster.js";
 
 const MARKUP = "<img src=x onerror=document.title=1>";
 const LONG_TEXT = "x".repeat(300);
@@ -43,6 +44,20 @@ before(async () => {
   failedTask = await cluster.runTask("POST", "/indexes/wide/documents/delete", {
     filter: `y${LONG_TEXT} = 1`,
   });
+  const attributes = Array.from({ length: 14 }, (_, number) => `size${number + 10}`);
+  await cluster.runTask("PATCH", "/indexes/rich/settings", {
+    filterableAttributes: ["line", "fits", ...attributes],
+  });
+  const richPart = {
+    ...Object.fromEntries(attributes.map((name) => [name, "large"])),
+    text: `${"before ".repeat(200)}gasket ${"after ".repeat(200)}ending`,
+    references: Array.from({ length: 30 }, (_, number) =>
+      number === 20 ? "gasket" : `item${number}`,
+    ),
+    fits: Array.from({ length: 230 }, (_, number) => ({ ...VEHICLES[0], model: `Type ${number}` })),
+  };
+  const lines = ["911", ..."ABCDEFGHIJ"].map((line, index) => ({ id: index + 1, line }));
+  await cluster.runTask("POST", "/indexes/rich/documents", [{ id: 0, ...richPart }, ...lines]);
   browser = await chromium.launch({
     executablePath: execSync("command -v chromium", { encoding: "utf8" }).trim(),
   });
@@ -183,6 +198,101 @@ for (const [name, viewport, usesProxy] of [
       await expectNoOutput(page, /Enter an API key/);
     });
 
+    test("a wrong key is called invalid", async (context) => {
+      const page = await openConsole(context, "", "wrong");
+      await expectNoOutput(page, /API key is invalid/);
+    });
+
+    test("one number leaves a text facet its choices, and no facet or model is hidden", async (context) => {
+      const page = await openConsole(context, "?index=rich");
+      await page.getByLabel("911").check();
+      await expectText(page, "#summary", / 1 hit /);
+      await page.getByRole("button", { name: "Clear filters" }).click();
+      await page.getByRole("button", { name: "Show 3 more facets" }).click();
+      await expectText(page, "#facets", /size23/);
+      await page.getByLabel("Make").selectOption("Honda");
+      await waitUntil(async () =>
+        assert.equal(await page.locator("[name=model] option").count(), 231),
+      );
+    });
+
+    test("a hit shows its matches, and opens whole", async (context) => {
+      const page = await openConsole(context, "?index=rich&q=gasket");
+      await expectText(
+        page,
+        "#hits",
+        /….*before gasket after.*…\s+references\s*gasket.*and 24 more/s,
+      );
+      assert.doesNotMatch(await page.locator("#hits").innerText(), /ending|item29/);
+      const offsets = await page
+        .locator(".records dt")
+        .evaluateAll((labels) =>
+          labels.map(
+            (label) =>
+              label.nextSibling.getBoundingClientRect().top - label.getBoundingClientRect().top,
+          ),
+        );
+      assert.deepEqual(new Set(offsets), new Set([0]));
+      await page.getByRole("button", { name: "Open" }).click();
+      await expectText(page, "#hits", /ending.*item29.*Type 229/s);
+      await expectFit(page, "document");
+      await page.getByRole("button", { name: "All hits" }).click();
+      await expectText(page, "#hits", /and 24 more/);
+    });
+
+    test("a range filters, and an unfinished filter keeps the hits", async (context) => {
+      const page = await openConsole(context);
+      await page.getByLabel("Minimum price").pressSequentially("99.5");
+      await page.getByLabel("Maximum price").pressSequentially("199");
+      await expectText(page, "#summary", / 100 hits/);
+      await expectFit(page, "range");
+      await page.getByLabel("Filter").fill("price < 150");
+      await expectText(page, "#summary", / 50 hits/);
+      await page.getByLabel("Filter").fill("price < 150 AND");
+      await expectText(page, "#notice", /filtered by `price < 150`/);
+      await expectText(page, "#summary", / 50 hits/);
+      assert.ok(await page.locator("#error").isHidden());
+    });
+
+    test("refreshes are not logged, and a slow link keeps the hits", async (context) => {
+      const query = `unknown${viewport.width}`;
+      const page = await openConsole(context, `?q=${query}`);
+      const waitForRefreshes = async () => {
+        for (let count = 0; count < 3; count++) await page.waitForResponse("**/settings");
+      };
+      await expectText(page, "#summary", / 0 hits/);
+      await waitForRefreshes();
+      const logs = await Promise.all(
+        cluster.nodes.map(({ url }) => callApi(url, MASTER_KEY, "GET", "/search-log")),
+      );
+      assert.equal(logs.flatMap(({ empty }) => empty).filter(({ q }) => q === query).length, 1);
+
+      await page.getByLabel("Query").fill("");
+      await page.getByLabel("Make").selectOption("Honda");
+      await page.getByLabel("Model").selectOption("Civic");
+      await page.evaluate(() => {
+        const banner = document.getElementById("error");
+        new MutationObserver(
+          () => (document.title = banner.hidden ? document.title : "failed"),
+        ).observe(banner, { attributes: true });
+      });
+      await page.route("**/*", (route) => sleep(600).then(() => route.continue()));
+      await waitForRefreshes();
+      assert.equal(await page.title(), "Lockstep");
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+    });
+
+    test("a refused upload is listed beside the tasks", async (context) => {
+      await assert.rejects(cluster.call("POST", "/indexes/supplier/documents", "text"));
+      const page = await openConsole(context, "#tasks");
+      await expectText(
+        page,
+        "#content",
+        /error instead of a task.*POST \/indexes\/supplier\/documents/s,
+      );
+      await expectFit(page, "refused-writes");
+    });
+
     test("long names and values fit the screen", async (context) => {
       const page = await openConsole(context, "?index=wide");
       await expectText(page, "#facets", /x{300}/);
@@ -251,6 +361,10 @@ for (const [name, viewport, usesProxy] of [
       await expectNoOutput(page, /Waiting for|status 50\d/);
       for (const node of [observer, others[0]]) await cluster.stopNode(node, "SIGKILL");
       await expectNoOutput(page, usesProxy ? /status 503/ : /does not answer/);
+      if (!usesProxy) {
+        const link = page.getByRole("link", { name: `Open ${others[0].name}` });
+        assert.equal(await link.getAttribute("href"), `${others[0].url}/#cluster`);
+      }
       for (const node of cluster.nodes) cluster.startNode(node);
       await expectText(page, "#summary", /writes are accepted 5 of 5 nodes fresh/);
     });
