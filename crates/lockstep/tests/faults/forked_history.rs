@@ -243,6 +243,8 @@ async fn trust_old_image(source: Source, content: Content, new_task_count: u64) 
     cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
     let new_ids = 20..20 + new_task_count;
     add_parts(&cluster, restored, new_ids.clone()).await?;
+    // Until the new term has a commit, `lost` can win an election, and then no task is lost.
+    cluster.wait_until_fresh(&[restored]).await?;
     cluster.start_node(lost)?;
     for node in [lost, source_node] {
         wait_for_status_field(&cluster, node, "/forkedHistory").await?;
