@@ -84,7 +84,10 @@ impl Client {
     }
 
     pub fn with_key(urls: Vec<reqwest::Url>, key: Option<String>) -> Result<Self> {
-        let http = reqwest::Client::builder().connect_timeout(Duration::from_secs(3)).build()?;
+        let http = reqwest::Client::builder()
+            .http1_only()
+            .connect_timeout(Duration::from_secs(3))
+            .build()?;
         Ok(Self {
             http,
             urls,

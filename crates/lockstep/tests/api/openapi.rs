@@ -174,7 +174,7 @@ async fn schemas_match_requests_and_responses() -> Result<()> {
     let key_uid = "6062abda-a5aa-4414-ac91-ecd7944c0f8d";
     let key = json!({
         "uid": key_uid, "name": "shop", "description": null, "actions": ["search"],
-        "indexes": ["*"], "excludeAttributes": ["cost"], "priceLists": [42], "expiresAt": "2999-01-01",
+        "indexes": ["*"], "excludeAttributes": ["cost"], "priceLists": [42], "maxSearchesPerSecond": 9, "expiresAt": "2999-01-01",
     });
     client.post_all_fields("/keys", key).await?;
     for (route, body) in [

@@ -255,7 +255,7 @@ for (const [name, viewport, usesProxy] of [
     });
 
     test("refreshes are not logged, and a slow link keeps the hits", async (context) => {
-      const query = `unknown${viewport.width}`;
+      const query = `unknown${usesProxy}`;
       const page = await openConsole(context, `?q=${query}`);
       const waitForRefreshes = async () => {
         for (let count = 0; count < 3; count++) await page.waitForResponse("**/settings");
