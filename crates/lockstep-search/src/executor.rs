@@ -35,6 +35,14 @@ pub(crate) struct QueryHits<'a> {
     pub matches: Vec<MatchSet<'a>>,
 }
 
+/// The matches that share a value of the distinct attribute with one hit.
+#[derive(Clone, Default)]
+pub(crate) struct HitGroup<'a> {
+    pub total_hits: usize,
+    /// The first of them.
+    pub hits: Vec<RankedHit<'a>>,
+}
+
 /// A hit of the response.
 #[derive(Clone, Copy)]
 pub(crate) struct PageHit<'a, 'h> {
@@ -89,6 +97,14 @@ pub(crate) trait Executor<'a> {
         sequences: &[u64],
         count: usize,
     ) -> Result<Vec<RankedHit<'a>>, ApiError>;
+
+    /// See [`crate::hit_groups::rank_groups`].
+    fn rank_groups(
+        &mut self,
+        query: BoundQuery<'a>,
+        path_and_groups: (&'a str, &[Vec<ColumnValue<'a>>]),
+        count: usize,
+    ) -> Result<Vec<HitGroup<'a>>, ApiError>;
 
     /// Returns the ascending values of `hit` at `path`, which is the distinct attribute of `query`.
     fn list_values(

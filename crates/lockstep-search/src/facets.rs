@@ -7,6 +7,7 @@ use croaring::Bitmap;
 use itertools::{Either, Itertools};
 use lockstep_index::columns::{
     ColumnValue, FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
+    find_range,
 };
 use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView, SegmentView};
@@ -14,6 +15,7 @@ use lockstep_types::{ApiError, WorkContext, WorkError};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::SearchRequest;
 use crate::facet_values::ValueSelection;
 use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
@@ -39,6 +41,8 @@ pub(crate) struct FacetRequest<'a> {
     pub limit: usize,
     /// In a facet search, the text that the accepted values start with.
     pub facet_query: Option<&'a str>,
+    /// Whether the values are the lower bounds that the query's `facetRanges` has for `path`.
+    pub counts_ranges: bool,
 }
 
 impl<'a> FacetRequest<'a> {
@@ -52,7 +56,7 @@ impl<'a> FacetRequest<'a> {
         let faceting = &index.settings().faceting;
         let order = order.unwrap_or_else(|| faceting.get_order(path));
         let limit = limit.unwrap_or(faceting.max_values_per_facet);
-        Self { path, order, limit, facet_query: None }
+        Self { path, order, limit, facet_query: None, counts_ranges: false }
     }
 
     /// Returns the test of a facet search for the values of `index`.
@@ -65,21 +69,21 @@ impl<'a> FacetRequest<'a> {
     }
 
     /// The number of first values in ascending order that decide the facet, unless all do.
-    fn get_value_limit(self) -> Option<usize> {
+    pub fn get_value_limit(self) -> Option<usize> {
         (self.order == FacetOrder::Alpha && self.facet_query.is_none()).then_some(self.limit)
     }
 }
 
-/// Returns the path and the value limit of those `facets` that count whole documents.
-pub(crate) fn list_prepared_facets<'a>(
+/// Iterates over those `facets` that count whole documents.
+pub(crate) fn iterate_prepared_facets<'a>(
     facets: &[FacetRequest<'a>],
     filter: Option<&Filter>,
     distinct: Option<&str>,
-) -> Vec<(&'a str, Option<usize>)> {
+) -> impl Iterator<Item = FacetRequest<'a>> {
     let has_elements = filter.is_some_and(Filter::has_element_condition);
-    let facets =
-        facets.iter().filter(|it| distinct.is_none() && !(has_elements && it.path.contains('.')));
-    facets.map(|facet| (facet.path, facet.get_value_limit())).collect()
+    let is_prepared =
+        move |it: &FacetRequest<'_>| distinct.is_none() && !(has_elements && it.path.contains('.'));
+    facets.iter().copied().filter(is_prepared)
 }
 
 /// The ordinals of a segment's matches, and their groups.
@@ -89,6 +93,8 @@ type SegmentGroups = (Vec<u32>, Vec<u32>);
 #[derive(Clone, Copy)]
 pub(crate) struct FacetSource<'a, 'm> {
     pub index: &'a IndexView,
+    /// That of the first query.
+    pub request: &'a SearchRequest,
     /// For each segment.
     pub matches: &'m [MatchSet<'a>],
     /// Its element conditions select the elements that count.
@@ -123,7 +129,7 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
     fn iterate_segments(
         &self,
     ) -> impl Iterator<Item = (&'a SegmentView, &'m MatchSet<'a>, Option<&'m Filter>)> {
-        self.sources.iter().flat_map(|&FacetSource { index, matches, filter }| {
+        self.sources.iter().flat_map(|&FacetSource { index, matches, filter, .. }| {
             index
                 .segments()
                 .iter()
@@ -136,6 +142,9 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         self.work.check_cancellation()?;
         if self.distinct.is_some() || self.sources.len() > 1 {
             return self.count_groups(request).map(ValueCounts::Groups);
+        }
+        if request.counts_ranges {
+            return Ok(ValueCounts::Listed(self.count_ranges(request.path), None));
         }
         let (mut counts, mut fields) = (FacetCounts::default(), Vec::new());
         for (segment, matches, filter) in self.iterate_segments() {
@@ -153,6 +162,27 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
                 .for_each(|(field, matches)| matches.count_facet(field, None, &mut counts));
         }
         Ok(ValueCounts::Documents(counts, fields))
+    }
+
+    /// Returns the lower bound and the documents of each range that has any.
+    fn count_ranges(&self, path: &str) -> Vec<ValueCount<'a>> {
+        let bounds = self.sources[0].request.get_range_bounds(path);
+        let mut counts = vec![0; bounds.len()];
+        for (segment, matches, filter) in self.iterate_segments() {
+            if matches.count_documents() > 0 {
+                matches.count_ranges(
+                    &Filter::open_field(filter, segment, path),
+                    bounds,
+                    &mut counts,
+                );
+            }
+        }
+        let values = bounds.iter().map(|bound| ColumnValue::from_number(*bound));
+        values
+            .zip(counts)
+            .filter(|it| it.1 > 0)
+            .map(|(value, count)| ValueCount { value, count })
+            .collect()
     }
 
     /// A document's group is its smallest value at `distinct`. One without a value is a group by
@@ -211,8 +241,31 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             })?;
         }
         let values = interner.into_spellings().into_iter().zip(members.into_sets());
+        if request.counts_ranges {
+            return Ok(unite_ranges(
+                values,
+                self.sources[0].request.get_range_bounds(request.path),
+            ));
+        }
         Ok(values.sorted_unstable_by_key(|(value, _)| *value).collect())
     }
+}
+
+/// Returns the lower bound and the groups of each range that has one of `values`.
+fn unite_ranges<'a>(
+    values: impl Iterator<Item = ValueGroups<'a>>,
+    bounds: &[Number],
+) -> Vec<ValueGroups<'a>> {
+    let mut ranges = vec![Vec::new(); bounds.len()];
+    for (value, groups) in values {
+        find_range(bounds, value).inspect(|&range| ranges[range].extend(groups.iter()));
+    }
+    let ranges = bounds.iter().zip(ranges).filter(|(_, groups)| !groups.is_empty());
+    let unite_groups = |(bound, mut groups): (&Number, Vec<u32>)| {
+        groups.sort_unstable();
+        (ColumnValue::from_number(*bound), Bitmap::of(&groups))
+    };
+    ranges.map(unite_groups).collect()
 }
 
 type ValueGroups<'a> = (ColumnValue<'a>, Bitmap);

@@ -52,8 +52,12 @@ pub(crate) struct FacetMember<'a, 'm> {
 impl<'a, 'm> FacetMember<'a, 'm> {
     pub fn list_sources(self) -> Vec<FacetSource<'a, 'm>> {
         let IndexMatches { queries, matches, restricted, unrestricted, .. } = self.matches;
-        let create_source =
-            |matches, filter| FacetSource { index: queries[0].index, matches, filter };
+        let create_source = |matches, filter| FacetSource {
+            index: queries[0].index,
+            request: queries[0].request,
+            matches,
+            filter,
+        };
         if !self.depends_on_elements {
             let filter = queries[0].request.filter.as_ref().filter(|_| queries.len() == 1);
             return vec![create_source(&matches[..], filter)];

@@ -9,9 +9,10 @@ use lockstep_types::{ApiError, WorkContext};
 use smallvec::SmallVec;
 
 use crate::distinct::{list_groups, rank_distinct, rank_remaining};
-use crate::executor::{Executor, PageHit, QueryHits};
+use crate::executor::{Executor, HitGroup, PageHit, QueryHits};
 use crate::facet_paths::resolve_facet_paths;
 use crate::facets::{FacetCounter, FacetRequest, Facets};
+use crate::hit_groups::rank_groups;
 use crate::hits::HitWriter;
 use crate::index_matches::{FacetMember, IndexMatches};
 use crate::plan::{QueryPlan, QueryResult, QueryScope, RequestContext, plan_query};
@@ -74,6 +75,19 @@ impl<'a> Executor<'a> for RequestContext<'a> {
     ) -> Result<Vec<RankedHit<'a>>, ApiError> {
         let plan = plan_query(self, index, request, &QueryScope::default())?;
         Ok(rank_remaining(&plan, path_and_values, sequences, count)?.hits)
+    }
+
+    fn rank_groups(
+        &mut self,
+        BoundQuery { index, request, .. }: BoundQuery<'a>,
+        path_and_groups: (&'a str, &[Vec<ColumnValue<'a>>]),
+        count: usize,
+    ) -> Result<Vec<HitGroup<'a>>, ApiError> {
+        rank_groups(
+            &plan_query(self, index, request, &QueryScope::default())?,
+            path_and_groups,
+            count,
+        )
     }
 
     fn list_values(

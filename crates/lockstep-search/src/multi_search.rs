@@ -28,7 +28,9 @@ pub fn execute_multi_search(
 
 /// Lets the `queries` that count facets in one index share the rows that they read.
 pub(crate) fn share_rows(context: &mut RequestContext<'_>, queries: &QuerySet<'_>) {
-    let faceted = queries.iterate_queries().filter(|query| query.request.facets.is_some());
+    let faceted = queries
+        .iterate_queries()
+        .filter(|it| it.request.facets.is_some() || it.request.facet_ranges.is_some());
     context.rows = (!faceted.map(|query| query.index_uid).all_unique()).then(Default::default);
 }
 

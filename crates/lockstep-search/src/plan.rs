@@ -8,16 +8,16 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use croaring::Bitmap;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use lockstep_index::columns::{
-    MatchOutputs, MatchSet, RequestRows, SortDirection, TopSelection, select_top_documents,
+    MatchOutputs, MatchSet, Number, RequestRows, SortDirection, TopSelection, select_top_documents,
 };
 use lockstep_index::filter::{Filter, SegmentFilter, SplitFilter, WorkScale, select_matches};
 use lockstep_index::{IndexView, RankingRule, SegmentView};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::SearchRequest;
-use crate::facets::{FacetRequest, list_prepared_facets};
+use crate::facets::{FacetRequest, iterate_prepared_facets};
 use crate::paging::PageBuilder;
 use crate::ranking::{Decider, Ranking};
 use crate::text::SharedText;
@@ -100,6 +100,8 @@ pub(crate) struct QueryPlan<'a, 'p> {
     criteria: Vec<(&'a str, SortDirection)>,
     /// See [`MatchOutputs::facets`].
     facets: Vec<(&'p str, Option<usize>)>,
+    /// See [`MatchOutputs::ranges`].
+    ranges: Vec<(&'p str, &'a [Number])>,
 }
 
 /// `request` must be valid for `index`.
@@ -109,6 +111,12 @@ pub(crate) fn plan_query<'a, 'p>(
     request: &'a SearchRequest,
     scope: &QueryScope<'a, 'p>,
 ) -> Result<QueryPlan<'a, 'p>, ApiError> {
+    let facets = scope.facets.unwrap_or_default();
+    let prepared = iterate_prepared_facets(facets, request.filter.as_ref(), scope.distinct);
+    let (ranges, facets) = prepared.partition_map(|facet| match facet.counts_ranges {
+        true => Either::Left((facet.path, request.get_range_bounds(facet.path))),
+        false => Either::Right((facet.path, facet.get_value_limit())),
+    });
     let plan = QueryPlan {
         index,
         work: context.work,
@@ -117,11 +125,8 @@ pub(crate) fn plan_query<'a, 'p>(
         text: context.get_text(index, request)?,
         request_rows: context.rows.clone(),
         criteria: list_criteria(index, request),
-        facets: list_prepared_facets(
-            scope.facets.unwrap_or_default(),
-            request.filter.as_ref(),
-            scope.distinct,
-        ),
+        facets,
+        ranges,
     };
     let (scale, count) = (WorkScale::new(index), scope.hit_range.end);
     plan.work.charge_units(
@@ -204,7 +209,19 @@ impl<'a> QueryPlan<'a, '_> {
         })
     }
 
-    /// Returns the first `count` hits among the `documents` of each segment, which all match.
+    /// Returns those of the `documents` of each segment that pass the filter.
+    pub fn apply_filter(&self, mut documents: Vec<Bitmap>) -> Vec<Bitmap> {
+        for (segment, documents) in self.index.segments().iter().zip(&mut documents) {
+            if let Some(filter) =
+                (!documents.is_empty()).then(|| self.bind_filter(segment)).flatten()
+            {
+                *documents = filter.select_documents(documents);
+            }
+        }
+        documents
+    }
+
+    /// Returns the first `count` hits among the `documents` of each segment, which all pass the filter.
     pub fn rank_among(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
         self.charge_sort_keys(count)?;
         self.rank_candidates(documents, count)
@@ -212,7 +229,12 @@ impl<'a> QueryPlan<'a, '_> {
 
     /// The number of conditions, facets and sort criteria whose path satisfies `predicate`.
     fn count_reads(&self, predicate: impl Fn(&str) -> bool) -> u64 {
-        let paths = self.criteria.iter().map(|it| it.0).chain(self.facets.iter().map(|it| it.0));
+        let paths = self
+            .criteria
+            .iter()
+            .map(|it| it.0)
+            .chain(self.facets.iter().map(|it| it.0))
+            .chain(self.ranges.iter().map(|it| it.0));
         let condition_count =
             self.request.filter.as_ref().map_or(0, |it| it.count_conditions(&predicate));
         (paths.filter(|path| predicate(path)).count() + condition_count) as u64
@@ -252,7 +274,7 @@ impl<'a> QueryPlan<'a, '_> {
     fn describe_outputs(&self, count: usize) -> MatchOutputs<'_> {
         let criterion = self.criteria.first().filter(|_| !self.text.has_terms());
         let sort_path = criterion.filter(|_| count > 0).map(|&(path, _)| path);
-        MatchOutputs { facets: &self.facets, sort_path }
+        MatchOutputs { facets: &self.facets, ranges: &self.ranges, sort_path }
     }
 
     /// Returns the hits at the positions `range` among the documents of `page`.

@@ -3,11 +3,13 @@
 use std::time::Instant;
 
 use lockstep_index::Version;
-use lockstep_types::{ApiError, WorkContext};
+use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
 use crate::SearchRequest;
 use crate::executor::{Executor, PageHit, SearchSummary};
+use crate::facet_ranges::{list_range_facets, write_ranges};
 use crate::facets::FacetRequest;
+use crate::hit_groups::write_grouped_hits;
 use crate::index_matches::{FacetMember, IndexMatches};
 use crate::json::{write_member, write_processing_time};
 use crate::plan::{QueryScope, RequestContext};
@@ -40,26 +42,42 @@ pub(crate) fn write_search<'a>(
         .map(|patterns| executor.resolve_facet_paths(query, patterns))
         .transpose()?;
     let create_request = |path| FacetRequest::new(index, path, request.facet_order, None);
-    let facets = facet_paths.map(|paths| Vec::from_iter(paths.into_iter().map(create_request)));
+    let mut facets = Vec::from_iter(facet_paths.into_iter().flatten().map(create_request));
+    let distribution_count = facets.len();
+    facets.extend(list_range_facets(query, executor.get_work())?);
     let scope = QueryScope {
         hit_range: request.pagination.get_hit_range(query.get_max_total_hits()),
         needs_exact_total: request.pagination.is_numbered(),
-        facets: facets.as_deref().filter(|facets| !facets.is_empty()),
+        facets: Some(&facets[..]).filter(|facets| !facets.is_empty()),
         distinct: query.get_distinct_path(None),
     };
+    if request.hits_per_group.is_some() && scope.distinct.is_none() {
+        let message = "`hitsPerGroup` needs `distinct`, or the setting `distinctAttribute`.";
+        return Err(ApiError::new(ErrorCode::InvalidSearchHitsPerGroup, message));
+    }
     let result = executor.run_query(query, &scope)?;
 
     output.extend_from_slice(br#"{"hits":["#);
-    let page = result.hits.iter().map(|hit| PageHit { query, result: &result, hit });
-    executor.write_hits(&Vec::from_iter(page), |_, _| {}, output)?;
+    if let Some(grouping) = scope.distinct.zip(request.hits_per_group) {
+        write_grouped_hits(executor, (query, &result), grouping, output)?;
+    } else {
+        let page = result.hits.iter().map(|hit| PageHit { query, result: &result, hit });
+        executor.write_hits(&Vec::from_iter(page), |_, _| {}, output)?;
+    }
     output.push(b']');
     write_member(output, "query", &request.query);
     write_pagination(request.pagination, result.total_hits, output);
-    if let Some(facets) = &facets {
+    if request.facets.is_some() || request.facet_ranges.is_some() {
         let matches = &IndexMatches::from_query(query, scope.distinct, result.matches);
         let member = FacetMember { matches, depends_on_elements: false };
-        let facets = executor.compute_facets(&[member], false, facets)?;
-        facets.write_members("facetDistribution", "facetStats", output);
+        let (distributions, range_facets) = facets.split_at(distribution_count);
+        if request.facets.is_some() {
+            let facets = executor.compute_facets(&[member], false, distributions)?;
+            facets.write_members("facetDistribution", "facetStats", output);
+        }
+        if let Some(ranges) = &request.facet_ranges {
+            write_ranges(ranges, &executor.compute_facets(&[member], false, range_facets)?, output);
+        }
         check_response_size(output)?;
     }
     finish_response(start_time, result.is_degraded, output);

@@ -85,6 +85,25 @@ struct Hit {
     #[serde(rename = "_rankingScoreDetails")]
     ranking_score_details: Option<BTreeMap<String, Map<String, Value>>>,
     _federation: Option<HitOrigin>,
+    /// Present with `hitsPerGroup`.
+    _group: Option<HitGroup>,
+}
+
+/// The matches that share a value of the distinct attribute with a hit.
+#[derive(JsonSchema)]
+#[serde(rename_all = "camelCase")]
+struct HitGroup {
+    total_hits: usize,
+    /// The first of them, the hit included. They have no `_group`.
+    hits: Vec<Hit>,
+}
+
+#[derive(JsonSchema)]
+struct FacetRange {
+    from: f64,
+    /// Excluded from the range. It is `null` in the last.
+    to: Option<f64>,
+    count: u64,
 }
 
 type FacetDistribution = BTreeMap<String, BTreeMap<String, u64>>;
@@ -116,6 +135,7 @@ struct SearchResult {
     total_hits: Option<usize>,
     facet_distribution: Option<FacetDistribution>,
     facet_stats: Option<BTreeMap<String, FacetStats>>,
+    facet_ranges: Option<BTreeMap<String, Vec<FacetRange>>>,
     facets_by_index: Option<BTreeMap<String, IndexFacets>>,
     /// Present with the header `Meili-Include-Metadata: true`. An array in a federated search.
     metadata: Option<OneOrMany<Map<String, Value>>>,

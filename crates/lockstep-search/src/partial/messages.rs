@@ -96,6 +96,8 @@ pub(super) enum Question<'a> {
     Hits(#[serde(borrow)] HitsQuestion<'a>),
     /// The JSON of each of `hits`.
     Render { position: usize, hits: Vec<RankedHit<'a>> },
+    /// A [`PartialGroup`] for each of `groups`, which are values at `path`.
+    Groups { position: usize, path: &'a str, groups: Cow<'a, [Vec<ColumnValue<'a>>]>, count: usize },
     /// [`PartialCount`].
     Count(CountQuestion<'a>),
     /// [`PartialFacets`].
@@ -159,6 +161,14 @@ pub(super) struct HitDetails<'a> {
     pub values: Vec<ColumnValue<'a>>,
     pub scores: Option<(f64, Vec<RuleScore<'a>>)>,
     pub json: Option<&'a Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartialGroup<'a> {
+    pub total_hits: usize,
+    /// With the JSON of those that the shard has rendered.
+    #[serde(borrow)]
+    pub hits: Vec<(RankedHit<'a>, Option<&'a Bytes>)>,
 }
 
 /// The union of the matches of some queries of one index.

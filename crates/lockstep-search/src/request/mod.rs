@@ -1,6 +1,7 @@
 //! Requests, parsed and validated independently of any index.
 
 mod documents;
+mod facet_ranges;
 mod facet_search;
 mod multi_search;
 mod price_lists;
@@ -9,6 +10,7 @@ mod search;
 mod values;
 
 pub use documents::{DocumentId, FetchRequest, GetDocumentRequest};
+pub(crate) use facet_ranges::FacetRanges;
 pub use facet_search::FacetSearchRequest;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_types::{ErrorCode, TaskUid};

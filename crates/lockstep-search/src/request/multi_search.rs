@@ -128,6 +128,14 @@ impl IndexQuery {
                 InvalidMultiSearchQueryFacets,
                 "Using `sortFacetValuesBy` is not allowed in federated queries.",
             ),
+            Some(_) if self.request.facet_ranges.is_some() => (
+                InvalidMultiSearchQueryFacets,
+                "Using `facetRanges` is not allowed in federated queries.",
+            ),
+            Some(_) if self.request.hits_per_group.is_some() => (
+                InvalidSearchHitsPerGroup,
+                "Using `hitsPerGroup` is not allowed in federated queries.",
+            ),
             Some(Federation { distinct: Some(_), .. }) if self.request.distinct.is_some() => (
                 InvalidMultiSearchDistinct,
                 "Using `distinct` is not allowed together with `federation.distinct`.",

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use lockstep_index::FacetOrder;
 use lockstep_index::Locale;
+use lockstep_index::columns::Number;
 use lockstep_index::filter::Filter;
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;
@@ -11,12 +12,13 @@ use lockstep_types::ErrorCode::*;
 use serde::{Deserialize, Serialize};
 
 use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
-use super::{DEFAULT_LIMIT, ExcludedAttributes, Freshness, PriceLists, Restrictions};
+use super::{DEFAULT_LIMIT, ExcludedAttributes, FacetRanges, Freshness, PriceLists, Restrictions};
 
 /// Longest `q`.
 const MAX_QUERY_BYTES: usize = 16 << 10;
 /// Longest highlight tag or crop marker. The response repeats it for every match.
 const MAX_TAG_BYTES: usize = 1024;
+const MAX_HITS_PER_GROUP: usize = 100;
 
 /// A search in one index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +33,9 @@ pub struct SearchRequest {
     pub(crate) price_lists: PriceLists,
     pub(crate) sort: Vec<SortCriterion>,
     pub(crate) distinct: Option<String>,
+    pub(crate) hits_per_group: Option<usize>,
     pub(crate) facets: Option<Vec<String>>,
+    pub(crate) facet_ranges: Option<FacetRanges>,
     /// Overrides `faceting.sortFacetValuesBy`.
     pub(crate) facet_order: Option<FacetOrder>,
     pub(crate) matching_strategy: MatchingStrategy,
@@ -93,6 +97,11 @@ impl SearchRequest {
         &self.query
     }
 
+    /// Returns the bounds that `facetRanges` has for `path`.
+    pub(crate) fn get_range_bounds(&self, path: &str) -> &[Number] {
+        self.facet_ranges.as_ref().and_then(|ranges| ranges.0.get(path)).map_or(&[], Vec::as_slice)
+    }
+
     /// Whether both have the same matches before their filters, given one index and one tenant.
     pub(crate) fn has_same_text(&self, other: &Self) -> bool {
         self.query == other.query
@@ -115,6 +124,8 @@ impl SearchRequest {
             self.attributes_to_search_on.as_deref().unwrap_or_default(),
             InvalidSearchAttributesToSearchOn,
         )?;
+        (self.facet_ranges.iter().flat_map(|ranges| ranges.0.keys()))
+            .try_for_each(|path| excluded.check_path(path, InvalidSearchFacetRanges))?;
         self.distinct
             .iter()
             .try_for_each(|path| excluded.check_path(path, InvalidSearchDistinct))?;
@@ -134,7 +145,11 @@ impl Parameters for SearchRequest {
         fields.add_with("sort", &mut self.sort, InvalidSearchSort, parse_sort(InvalidSearchSort))
             .describe("Each criterion is `ATTRIBUTE:asc` or `ATTRIBUTE:desc`.");
         fields.add("distinct", &mut self.distinct, InvalidSearchDistinct);
+        fields.add_with("hitsPerGroup", &mut self.hits_per_group, InvalidSearchHitsPerGroup, check_group_size)
+            .describe("From 0 to 100. Under `distinct`, adds `_group` to each hit, with that many of the matches that have its value.");
         fields.add_with("facets", &mut self.facets, InvalidSearchFacets, check_names);
+        fields.add("facetRanges", &mut self.facet_ranges, InvalidSearchFacetRanges)
+            .describe("For each attribute, ascending bounds. The matches are counted from each bound up to the next.");
         fields.add_with("sortFacetValuesBy", &mut self.facet_order, InvalidSearchFacets, parse_facet_order)
             .describe("`alpha` or `count`. Overrides the index's setting for every facet.");
         fields.add_with("matchingStrategy", &mut self.matching_strategy, InvalidSearchMatchingStrategy, parse_strategy)
@@ -214,6 +229,15 @@ fn parse_facet_order(name: String) -> Result<Option<FacetOrder>, Rejection> {
         "alpha" => Ok(Some(FacetOrder::Alpha)),
         "count" => Ok(Some(FacetOrder::Count)),
         _ => Err("expected one of `alpha`, `count`".into()),
+    }
+}
+
+fn check_group_size(count: Option<usize>) -> Result<Option<usize>, Rejection> {
+    match count {
+        Some(count) if count > MAX_HITS_PER_GROUP => {
+            Err(format!("expected at most {MAX_HITS_PER_GROUP}, but found {count}").into())
+        }
+        _ => Ok(count),
     }
 }
 

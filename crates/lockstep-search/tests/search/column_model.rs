@@ -346,20 +346,25 @@ pub fn compute_sort_key(document: &Value, path: &str, direction: &str) -> (u8, V
     keys.min().unwrap_or((2, Vec::new()))
 }
 
+/// Iterates over a key for each value at `path`. The keys have the order and the equality of facets.
+pub fn list_value_keys(
+    document: &Value,
+    path: &str,
+) -> impl Iterator<Item = (i128, bool, String, String)> + use<> {
+    find_scalars(document, path).into_iter().map(|value| {
+        let number = value.hundredths.unwrap_or(i128::MAX);
+        (number, value.is_string, value.get_sort_text().to_owned(), value.text)
+    })
+}
+
 /// Returns the lowercased values of `path` in ascending order, with the number of groups that have
 /// each. Without `distinct`, or without a value there, a document is a group by itself.
 pub fn count_facet(documents: &[&Value], path: &str, distinct: Option<&str>) -> Vec<(String, u64)> {
-    let list_keys = |document, path| {
-        find_scalars(document, path).into_iter().map(|value| {
-            let number = value.hundredths.unwrap_or(i128::MAX);
-            (number, value.is_string, value.get_sort_text().to_owned(), value.text)
-        })
-    };
     let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
     for (position, &document) in documents.iter().enumerate() {
         let group =
-            distinct.and_then(|distinct| list_keys(document, distinct).min()).ok_or(position);
-        list_keys(document, path)
+            distinct.and_then(|distinct| list_value_keys(document, distinct).min()).ok_or(position);
+        list_value_keys(document, path)
             .for_each(|key| groups.entry(key).or_default().extend([group.clone()]));
     }
     // A filter on a numeric string also matches the JSON number.

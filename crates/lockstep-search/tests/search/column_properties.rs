@@ -17,18 +17,18 @@ const MAX_TOTAL_HITS: usize = 300;
 const MAX_FACET_VALUES: usize = 40;
 const WORDS: [&str; 6] = ["pad", "pads", "pump", "hose", "rotor", "rotors"];
 
-struct Scenario {
-    engine: TestEngine,
+pub struct Scenario {
+    pub engine: TestEngine,
     random: Random,
     id_count: u64,
     /// In order of first insertion.
-    documents: Vec<Value>,
+    pub documents: Vec<Value>,
     /// Conditions that many searches begin with, so that caches outlive updates.
     recurring_filters: Vec<(String, Predicate)>,
 }
 
 impl Scenario {
-    fn new(seed: u64, id_count: u64) -> Self {
+    pub fn new(seed: u64, id_count: u64) -> Self {
         let engine = TestEngine::open(None);
         let settings = json!({
             "searchableAttributes": ["name"],
@@ -79,7 +79,7 @@ impl Scenario {
 
     /// Changes few enough documents for caches to follow the logs of changes. The new brands are
     /// existing values, so their lane codes stay exact.
-    fn patch_prices(&mut self, offset: usize, changes_brands: bool) {
+    pub fn patch_prices(&mut self, offset: usize, changes_brands: bool) {
         let mut patches = Vec::new();
         for document in self.documents.iter_mut().skip(offset).step_by(101) {
             let mut patch = json!({"id": document["id"], "price": self.random.sample_below(3200)});
@@ -92,7 +92,7 @@ impl Scenario {
         self.engine.write_documents(INDEX_UID, WriteMethod::Update, json!(patches).to_string());
     }
 
-    fn apply_random_task(&mut self) {
+    pub fn apply_random_task(&mut self) {
         let percent =
             self.random.choose_item(&[1, 1, 3, 10, 40]) as f64 * self.random.sample_fraction();
         let fraction = (percent / 100.0).max(2.0 / self.id_count as f64);

@@ -26,6 +26,7 @@ mod query_rules;
 mod relevance_cases;
 mod request_cost;
 mod result_cache;
+mod result_properties;
 mod samples;
 mod score_thresholds;
 mod sharded;

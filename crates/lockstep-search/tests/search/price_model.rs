@@ -267,6 +267,12 @@ impl Generator {
             2 => search["sortFacetValuesBy"] = json!("count"),
             3 => search["attributesToHighlight"] = json!(["*"]),
             4 => search["showRankingScoreDetails"] = json!(true),
+            5 | 6 => search["facetRanges"] = json!({"price": [0, 5, 10.5, 50, 200]}),
+            7 => {
+                search["distinct"] = json!(random.choose_item(&["price", "family"]));
+                (search["hitsPerGroup"], search["facetRanges"]) =
+                    (json!(3), json!({"price": [7, 30]}));
+            }
             _ => {}
         }
         search

@@ -72,6 +72,7 @@ fn generate_request(random: &mut Random) -> ReadRequest {
         json!({"q": "disc", "filter": "shop = 1"}),
         json!({"q": "br", "facets": ["*"], "attributesToHighlight": ["name"]}),
         json!({"facets": ["name"]}),
+        json!({"distinct": "shop", "hitsPerGroup": 1 + random.sample_below(2), "facetRanges": {"shop": [random.sample_below(2)]}}),
     ];
     let mut body = bodies[random.sample_below(bodies.len() as u64) as usize].clone();
     let (index_uid, restrictions) =
@@ -85,7 +86,9 @@ fn generate_request(random: &mut Random) -> ReadRequest {
     let other_uid = random.choose_item(&["parts", "parts", "parts", "missing"]);
     let mut body = json!({"queries": [body, {"indexUid": other_uid, "q": "pad"}]});
     if random.sample_percent(10) {
-        body["queries"][0]["facets"] = Value::Null;
+        for name in ["facets", "facetRanges", "hitsPerGroup"] {
+            body["queries"][0][name] = Value::Null;
+        }
         body["federation"] = json!({});
     }
     let mut request = MultiSearchRequest::from_json(body.to_string().as_bytes()).unwrap();

@@ -132,6 +132,19 @@ fn generate_search(random: &mut Random) -> Value {
         ("sortFacetValuesBy", 15, json!(random.choose_item(&["alpha", "count"]))),
     ];
     add_members(random, &mut search, members);
+    let bounds = json!([[0, 25, 50], [5, 7.5, 9, 20, 99], [-1], [10, 10.5, 11, 1e30]]);
+    let ranges = sample_list(random, 2, |random| {
+        (
+            random.choose_item(&["price", "price", "offers.price", "tags", "groups", "rare"]),
+            choose_value(random, bounds.clone()),
+        )
+    });
+    let group_percent = if search.get("distinct").is_some() { 40 } else { 1 };
+    let members = [
+        ("facetRanges", 15, Value::from_iter(ranges)),
+        ("hitsPerGroup", group_percent, json!(random.choose_item(&[0, 1, 2, 3, 20]))),
+    ];
+    add_members(random, &mut search, members);
     add_pagination(random, &mut search);
     search
 }

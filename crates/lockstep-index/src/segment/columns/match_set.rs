@@ -32,22 +32,33 @@ const LARGE_DICTIONARY_RATIO: usize = 8;
 pub struct MatchOutputs<'a> {
     /// The path and the `value_limit` of each later call of [`MatchSet::count_facet`].
     pub facets: &'a [(&'a str, Option<usize>)],
+    /// The path and the bounds of each later call of [`MatchSet::count_ranges`].
+    pub ranges: &'a [(&'a str, &'a [Number])],
     /// The first sort criterion.
     pub sort_path: Option<&'a str>,
 }
 
-impl MatchOutputs<'_> {
+impl<'o> MatchOutputs<'o> {
     pub(crate) fn list_lanes(&self, segment: &SegmentView) -> LaneSet {
         let (mut lanes, paths) = (LaneSet::default(), self.facets.iter().map(|&(path, _)| path));
-        paths.chain(self.sort_path).for_each(|path| lanes.add_priced_path(segment, path));
+        paths
+            .chain(self.ranges.iter().map(|&(path, _)| path))
+            .chain(self.sort_path)
+            .for_each(|path| lanes.add_priced_path(segment, path));
         lanes
     }
 
-    fn list_lane_facets<'s>(&self, segment: &'s SegmentView) -> Vec<LaneFacet<'s>> {
-        Vec::from_iter(self.facets.iter().filter_map(|&(path, limit)| {
-            let lane = Lane::find(segment.columns(), segment.overlay(), path)?;
-            Some((lane, limit.map(|limit| limit.max(1))))
-        }))
+    fn count_facets(&self) -> usize {
+        self.facets.len() + self.ranges.len()
+    }
+
+    fn list_lane_facets(&self, segment: &'o SegmentView) -> Vec<LaneFacet<'o>> {
+        let find_lane = |path| Lane::find(segment.columns(), segment.overlay(), path);
+        let facets = (self.facets.iter())
+            .filter_map(|&(path, limit)| Some((find_lane(path)?, limit.map(|it| it.max(1)))));
+        let ranges = (self.ranges.iter())
+            .filter_map(|&(path, bounds)| Some((find_lane(path)?.with_bounds(bounds)?, None)));
+        facets.chain(ranges).collect()
     }
 }
 
@@ -116,7 +127,7 @@ impl<'a> MatchSet<'a> {
     ) -> Self {
         let (facets, base) = (outputs.list_lane_facets(segment), text.get_base());
         let Some(TextBase { key, others }) =
-            base.filter(|_| facets.len() == outputs.facets.len().max(1))
+            base.filter(|_| facets.len() == outputs.count_facets().max(1))
         else {
             return match text.find_documents(segment) {
                 (_, Some(anchor)) if base.is_some_and(|it| it.others.is_empty()) => {
@@ -154,7 +165,7 @@ impl<'a> MatchSet<'a> {
     ) -> Option<Self> {
         let (facets, field) =
             (outputs.list_lane_facets(segment), FieldView::open_stored(segment, path));
-        let counts = (facets.len() == outputs.facets.len())
+        let counts = (facets.len() == outputs.facets.len() && outputs.ranges.is_empty())
             .then(|| count_interval(segment, (&field, codes), &facets))??;
         let codes = codes.clone();
         let find_documents = move || field.select_documents(&codes, segment.live()).into();
@@ -164,7 +175,7 @@ impl<'a> MatchSet<'a> {
     fn from_counts(
         segment: &'a SegmentView,
         (count, histograms): (u64, Vec<Histogram>),
-        facets: &[LaneFacet<'a>],
+        facets: &[LaneFacet<'_>],
         find_documents: impl Fn() -> Arc<Bitmap> + 'a,
     ) -> Self {
         let histograms = facets.iter().map(|(lane, _)| lane.index).zip(histograms).collect();
@@ -238,10 +249,10 @@ impl<'a> MatchSet<'a> {
         self
     }
 
-    fn count_lanes(&self, facets: &[LaneFacet<'a>]) -> Vec<Histogram> {
+    fn count_lanes(&self, facets: &[LaneFacet<'_>]) -> Vec<Histogram> {
         let count_rows = |rows: &RowMatches| {
             let count_lane = |&(lane, key_count): &LaneFacet| {
-                let mut histogram = Histogram::default();
+                let mut histogram = Histogram::new(lane);
                 rows.count_lane(lane, key_count, &mut histogram).then_some(histogram)
             };
             facets.iter().map(count_lane).collect()
@@ -252,7 +263,8 @@ impl<'a> MatchSet<'a> {
             parts.count_lanes(self.segment, facets)
         };
         self.rows.as_ref().and_then(count_rows).or_else(count_parts).unwrap_or_else(|| {
-            let mut histograms = vec![Histogram::default(); facets.len()];
+            let mut histograms =
+                Vec::from_iter(facets.iter().map(|(lane, _)| Histogram::new(*lane)));
             add_documents(
                 self.segment,
                 |visit| visit_windows(self.get_candidates(), |it| visit(it)),
@@ -291,7 +303,7 @@ impl<'a> MatchSet<'a> {
         }
         let (base, value_limit) = (field.base.as_ref(), value_limit.map(|limit| limit.max(1)));
         if let Some((lane, column)) = field.lane.zip(base)
-            && let Some((_, histogram)) = self.histograms.iter().find(|it| it.0 == lane.index)
+            && let Some(histogram) = self.find_histogram(lane, &[])
             && histogram.is_sufficient(lane, value_limit)
         {
             let (counts, others) = histogram.resolve_codes(lane, column);
@@ -311,6 +323,26 @@ impl<'a> MatchSet<'a> {
         } else {
             count_directly(field, self.get_documents(), output);
         }
+    }
+
+    fn find_histogram(&self, lane: Lane<'_>, bounds: &[Number]) -> Option<&Histogram> {
+        let own = self.histograms.iter().filter(|(index, _)| *index == lane.index);
+        own.map(|(_, histogram)| histogram).find(|histogram| histogram.get_bounds() == bounds)
+    }
+
+    /// Adds to each of `counts` the documents with a number of `field` from its bound up to the next.
+    pub fn count_ranges(&self, field: &FieldView<'a>, bounds: &[Number], counts: &mut [u64]) {
+        let Some((lane, column, histogram)) = (field.lane.zip(field.base.as_ref()))
+            .and_then(|(lane, column)| Some((lane, column, self.find_histogram(lane, bounds)?)))
+        else {
+            return field.count_ranges(bounds, self.get_documents(), counts);
+        };
+        let (exact, others) = histogram.resolve_codes(lane, column);
+        let exact = FacetCounts { columns: vec![exact], ..FacetCounts::default() };
+        for ValueCount { value, count } in exact.iterate_values(None) {
+            counts[find_range(bounds, value).expect("an exact code is in a range")] += count;
+        }
+        field.count_ranges_by_value(bounds, others.into_iter(), counts);
     }
 
     fn get_decomposition(&self) -> Option<&Decomposition> {

@@ -9,7 +9,7 @@ use lockstep_types::{ApiError, WorkContext};
 use super::exchange::{Inquiry, list_shards};
 use super::facets::merge_facets;
 use super::hits::{HitMerger, count_groups, describe_matches};
-use crate::executor::{Executor, PageHit, QueryHits, SearchSummary};
+use crate::executor::{Executor, HitGroup, PageHit, QueryHits, SearchSummary};
 use crate::facet_paths::{is_wildcard, resolve_facet_paths};
 use crate::facets::{FacetRequest, Facets};
 use crate::index_matches::{FacetMember, IndexMatches};
@@ -111,6 +111,15 @@ impl<'a> Executor<'a> for RemoteExecutor<'a> {
         count: usize,
     ) -> Result<Vec<RankedHit<'a>>, ApiError> {
         self.merger.rank_remaining(query, path_and_values, sequences, count)
+    }
+
+    fn rank_groups(
+        &mut self,
+        query: BoundQuery<'a>,
+        path_and_groups: (&'a str, &[Vec<ColumnValue<'a>>]),
+        count: usize,
+    ) -> Result<Vec<HitGroup<'a>>, ApiError> {
+        self.merger.rank_groups(query, path_and_groups, count)
     }
 
     fn list_values(&self, _: BoundQuery<'a>, _: &str, hit: &RankedHit<'a>) -> Vec<ColumnValue<'a>> {

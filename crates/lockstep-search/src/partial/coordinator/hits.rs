@@ -6,16 +6,17 @@ use std::ops::Range;
 use foldhash::HashSet;
 use lockstep_index::columns::ColumnValue;
 use lockstep_types::{ApiError, ShardId, WorkContext, WorkError};
+use serde::Deserialize;
 use serde_bytes::Bytes;
 
 use super::exchange::{Inquiry, list_shards};
 use crate::distinct::{GroupedMatches, ValueHashes, select_distinct};
-use crate::executor::{PageHit, QueryHits};
+use crate::executor::{HitGroup, PageHit, QueryHits};
 use crate::index_matches::FacetMember;
 use crate::json::write_separator;
 use crate::partial::messages::{
-    CountQuestion, HitDetails, HitSelection, HitsQuestion, MatchUnion, PartialCount, PartialHits,
-    Question,
+    CountQuestion, HitDetails, HitSelection, HitsQuestion, MatchUnion, PartialCount, PartialGroup,
+    PartialHits, Question,
 };
 use crate::partial::window::{Margin, Window, merge_windows};
 use crate::plan::QueryScope;
@@ -108,6 +109,60 @@ impl<'a> HitMerger<'a> {
         Ok(self.merge_hits(query, question, &(0..0))?.hits)
     }
 
+    /// Returns no group as a placeholder.
+    pub fn rank_groups(
+        &mut self,
+        BoundQuery { position, index, .. }: BoundQuery<'a>,
+        (path, values): (&'a str, &[Vec<ColumnValue<'a>>]),
+        count: usize,
+    ) -> Result<Vec<HitGroup<'a>>, ApiError> {
+        let question = Question::Groups { position, path, groups: values.into(), count };
+        let Some(answers) =
+            self.ask_in_order::<Vec<PartialGroup>>(&list_shards(index), position, &question)?
+        else {
+            return Ok(Vec::new());
+        };
+        let mut groups = vec![HitGroup::default(); values.len()];
+        for (shard, parts) in answers {
+            for (group, PartialGroup { total_hits, hits }) in groups.iter_mut().zip(parts) {
+                group.total_hits += total_hits;
+                group.hits.extend(hits.into_iter().map(|(hit, json)| {
+                    self.store_details(shard, (hit, HitDetails { json, ..HitDetails::default() }))
+                }));
+            }
+        }
+        for HitGroup { hits, .. } in &mut groups {
+            hits.sort_unstable();
+            hits.truncate(count);
+        }
+        Ok(groups)
+    }
+
+    fn store_details(
+        &mut self,
+        shard: ShardId,
+        (mut hit, details): (RankedHit<'a>, HitDetails<'a>),
+    ) -> RankedHit<'a> {
+        (hit.segment, hit.ordinal) = (shard as usize, self.details.len() as u32);
+        self.details.push(details);
+        hit
+    }
+
+    /// Returns `None` as a placeholder, and then for every later question about the query at `position`.
+    fn ask_in_order<T: Deserialize<'a>>(
+        &mut self,
+        shards: &[ShardId],
+        position: usize,
+        question: &Question<'_>,
+    ) -> Result<Option<Vec<(ShardId, T)>>, ApiError> {
+        let answers = match self.postponed.contains(&position) {
+            true => None,
+            false => self.inquiry.ask_shards(shards, &[position], question)?,
+        };
+        self.postponed.extend(answers.is_none().then_some(position));
+        Ok(answers)
+    }
+
     fn create_question(
         &self,
         query: BoundQuery<'a>,
@@ -143,22 +198,14 @@ impl<'a> HitMerger<'a> {
         shards: &[ShardId],
         question: HitsQuestion<'_>,
     ) -> Result<Option<Vec<MergedHits<'a>>>, ApiError> {
-        let position = question.position;
-        let answers = match self.postponed.contains(&position) {
-            true => None,
-            false => self.inquiry.ask_shards(shards, &[position], &Question::Hits(question))?,
-        };
-        let Some(answers) = answers else {
-            self.postponed.insert(position);
+        let Some(answers) =
+            self.ask_in_order(shards, question.position, &Question::Hits(question))?
+        else {
             return Ok(None);
         };
         let store_details = |(shard, answer): (ShardId, PartialHits<'a>)| {
             let PartialHits { hits, total_hits, is_degraded, may_have_several_values } = answer;
-            let hits = hits.into_iter().map(|(mut hit, details)| {
-                (hit.segment, hit.ordinal) = (shard as usize, self.details.len() as u32);
-                self.details.push(details);
-                hit
-            });
+            let hits = hits.into_iter().map(|hit| self.store_details(shard, hit));
             MergedHits { hits: hits.collect(), total_hits, is_degraded, may_have_several_values }
         };
         Ok(Some(answers.into_iter().map(store_details).collect()))

@@ -6,8 +6,9 @@ use lockstep_index::SegmentView;
 use lockstep_index::filter::Filter;
 use lockstep_types::{ApiError, WorkContext};
 
-use super::state::{RenderedItems, ShardState};
+use super::state::ShardState;
 use crate::documents::{Listing, write_documents};
+use crate::json::RenderedItems;
 use crate::paging::find_sequence;
 use crate::partial::messages::{
     ListedDocument, PartialListing, create_protocol_error, encode_message, encode_with_capacity,

@@ -4,18 +4,21 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use foldhash::HashSet;
+use lockstep_index::columns::ColumnValue;
 use lockstep_types::ApiError;
 
-use super::state::{RenderedItems, ShardState};
+use super::state::{ShardState, count_partitions};
 use crate::distinct::{may_have_several_values, rank_distinct, rank_remaining};
 use crate::executor::{Executor, PageHit, QueryHits};
 use crate::index_matches::IndexMatches;
+use crate::json::RenderedItems;
 use crate::local_executor::execute_query;
 use crate::paging::find_sequence;
 use crate::partial::messages::{
-    HitDetails, HitSelection, HitsQuestion, MatchUnion, PartialHits, create_protocol_error,
-    encode_with_capacity,
+    HitDetails, HitSelection, HitsQuestion, MatchUnion, PartialGroup, PartialHits,
+    create_protocol_error, encode_with_capacity,
 };
+use crate::partial::window::Margin;
 use crate::plan::{QueryResult, QueryScope, RequestContext};
 use crate::query_set::BoundQuery;
 use crate::ranking::{RankedHit, Ranking};
@@ -89,15 +92,49 @@ pub(super) fn find_hits<'a>(
     Ok(bytes)
 }
 
+/// Returns a result without hits, which can render any.
+fn plan_rendering<'a>(
+    state: &mut ShardState<'a>,
+    query: BoundQuery<'a>,
+) -> Result<QueryHits<'a>, ApiError> {
+    execute_query(&mut state.context, query, &QueryScope::default(), |plan| {
+        Ok(convert_ranking(plan.rank_among(&vec![Bitmap::new(); plan.index.segments().len()], 0)?))
+    })
+}
+
+pub(super) fn find_groups<'a>(
+    state: &mut ShardState<'a>,
+    position: usize,
+    (path, values): (&'a str, &[Vec<ColumnValue<'a>>]),
+    count: usize,
+) -> Result<Vec<u8>, ApiError> {
+    let query = state.begin_query(position)?;
+    let result = plan_rendering(state, query)?;
+    let groups = state.context.rank_groups(query, (path, values), count)?;
+    let hits = groups.iter().flat_map(|group| &group.hits);
+    let (hit_count, margin) = (hits.clone().count(), Margin::new(count_partitions(query.index)));
+    let mut rendered = RenderedItems::new(hit_count);
+    if margin.is_worth_rendering(&(0..hit_count), &(0..groups.len() * count)) {
+        let _ = write_hits(&mut state.rendering_context, (query, &result), hits, &mut rendered);
+    }
+    let mut items = rendered.iterate_items();
+    let answer = Vec::from_iter(groups.into_iter().map(|group| PartialGroup {
+        total_hits: group.total_hits,
+        hits: group.hits.into_iter().map(|hit| (hit, items.next())).collect(),
+    }));
+    let bytes = encode_with_capacity(&answer, rendered.json.len() + hit_count * HIT_KEY_BYTES);
+    let json_bytes: usize = rendered.iterate_items().map(|json| json.len()).sum();
+    state.add_transferred_bytes(query.index, bytes.len() - json_bytes)?;
+    Ok(bytes)
+}
+
 pub(super) fn render_hits<'a>(
     state: &mut ShardState<'a>,
     position: usize,
     hits: &[RankedHit<'a>],
 ) -> Result<Vec<u8>, ApiError> {
     let query = state.begin_query(position)?;
-    let result = execute_query(&mut state.context, query, &QueryScope::default(), |plan| {
-        Ok(convert_ranking(plan.rank_among(&vec![Bitmap::new(); plan.index.segments().len()], 0)?))
-    })?;
+    let result = plan_rendering(state, query)?;
     // Another member, with other segments, may have ranked them.
     let mut hits = hits.to_vec();
     for hit in &mut hits {

@@ -11,7 +11,7 @@ use serde_bytes::Bytes;
 
 use self::documents::{find_existing_ids, list_documents, render_documents};
 use self::facets::{count_facets, count_matches, count_overlaps};
-use self::hits::{find_hits, render_hits};
+use self::hits::{find_groups, find_hits, render_hits};
 use self::state::{RENDERING_UNITS, ShardState};
 use super::messages::{
     Answers, Call, CalledQuery, Question, Response, create_protocol_error, decode_call,
@@ -84,6 +84,9 @@ fn answer_question<'a>(
         }
         Question::Hits(question) => find_hits(state, question),
         Question::Render { position, hits } => render_hits(state, *position, hits),
+        Question::Groups { position, path, groups, count } => {
+            find_groups(state, *position, (path, groups), *count)
+        }
         Question::Count(question) => count_matches(state, question),
         Question::Facets(question) => count_facets(state, question),
         Question::Overlaps { facets, values } => count_overlaps(state, facets, values),

@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use lockstep_index::{IndexView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
-use serde_bytes::Bytes;
 
 use crate::index_matches::IndexMatches;
 use crate::multi_search::share_rows;
@@ -129,27 +128,5 @@ impl<'a> ShardState<'a> {
     pub fn add_rendered_bytes(&mut self, bytes: usize) -> Result<(), ApiError> {
         self.rendered_bytes += bytes;
         check_response_bytes(self.rendered_bytes)
-    }
-}
-
-/// The elements of a JSON array, each rendered once.
-pub(super) struct RenderedItems {
-    pub json: Vec<u8>,
-    /// The length of `json` after each element.
-    pub ends: Vec<usize>,
-}
-
-impl RenderedItems {
-    pub fn new(item_count: usize) -> Self {
-        const TYPICAL_ITEM_BYTES: usize = 800;
-        let mut json = Vec::with_capacity(item_count.min(100) * TYPICAL_ITEM_BYTES);
-        json.push(b'[');
-        Self { json, ends: Vec::new() }
-    }
-
-    pub fn iterate_items(&self) -> impl Iterator<Item = &Bytes> {
-        // One byte precedes each element.
-        let starts = [0].iter().chain(&self.ends).map(|end| end + 1);
-        starts.zip(&self.ends).map(|(start, &end)| Bytes::new(&self.json[start..end]))
     }
 }

@@ -226,6 +226,15 @@ impl<'a> PricedField<'a> {
         }
     }
 
+    /// Like [`Self::visit_prices`]. Without a number, the stored field has the document's values.
+    pub(in crate::segment::columns) fn visit_numbers(
+        &self,
+        ordinals: &[u32],
+        mut visit: impl FnMut(usize, Option<Number>),
+    ) {
+        self.visit_prices(ordinals, |index, price| visit(index, price.get_number()));
+    }
+
     fn find_price(&self, ordinal: u32) -> Price {
         let mut result = Price::Other;
         self.visit_prices(&[ordinal], |_, price| result = price);

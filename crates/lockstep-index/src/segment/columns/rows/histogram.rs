@@ -5,6 +5,7 @@
 //! numbers. Rows outside it cost one vector comparison for 32 of them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use lockstep_codec::bitsets::append_set_bits;
@@ -14,8 +15,9 @@ use super::Lane;
 use super::change_log::CodeChange;
 use super::first_rows::{LaneRows, find_last_code, scan_narrowing};
 use super::lane::EXCEPTION;
+use super::range_cuts::RangeCuts;
 use crate::columns::layout::FIRST_VALUE_CODE;
-use crate::columns::{Column, ColumnCounts, SortDirection};
+use crate::columns::{Column, ColumnCounts, Number, SortDirection};
 
 /// The window has this many of the last numbers, so that it outlasts the update of some.
 const LAST_NUMBER_COUNT: usize = 6;
@@ -31,11 +33,19 @@ pub(in crate::segment::columns) struct Histogram {
     counts: Vec<(u16, u32)>,
     /// The code and the ordinal of each row with an inexact code, ascending.
     inexact_rows: Vec<(u16, u32)>,
+    /// Present if it counts ranges. The window then has all codes.
+    cuts: Option<Arc<RangeCuts>>,
 }
 
 impl Default for Histogram {
     fn default() -> Self {
-        Self { prefix_end: u32::MAX, suffix_start: 0, counts: Vec::new(), inexact_rows: Vec::new() }
+        Self {
+            prefix_end: u32::MAX,
+            suffix_start: 0,
+            counts: Vec::new(),
+            inexact_rows: Vec::new(),
+            cuts: None,
+        }
     }
 }
 
@@ -56,6 +66,16 @@ fn find_prefix_end(lane: Lane, codes: impl Iterator<Item = u32>, key_count: usiz
 }
 
 impl Histogram {
+    pub fn new(lane: Lane) -> Self {
+        let cuts = (!lane.bounds.is_empty()).then(|| Arc::new(RangeCuts::new(lane)));
+        Self { cuts, ..Self::default() }
+    }
+
+    /// See [`Lane::bounds`].
+    pub fn get_bounds(&self) -> &[Number] {
+        self.cuts.as_ref().map_or(&[], |cuts| &cuts.bounds)
+    }
+
     pub(super) fn with_window(prefix_end: u32, suffix_start: u32) -> Self {
         Self { prefix_end, suffix_start, ..Self::default() }
     }
@@ -72,7 +92,7 @@ impl Histogram {
 
     /// Returns a histogram with the same window.
     pub fn create_empty(&self) -> Self {
-        Self::with_window(self.prefix_end, self.suffix_start)
+        Self { cuts: self.cuts.clone(), ..Self::with_window(self.prefix_end, self.suffix_start) }
     }
 
     /// The disjoint ranges of the window, without the markers and [`EXCEPTION`].
@@ -150,6 +170,10 @@ impl Histogram {
 
     /// The histogram must be empty.
     fn count_rows(&mut self, lane: Lane, rows: LaneRows) {
+        if let Some(cuts) = &self.cuts {
+            cuts.count_rows(rows, &mut self.counts, &mut self.inexact_rows);
+            return self.inexact_rows.sort_unstable();
+        }
         let exceptions = EXCEPTION..EXCEPTION + u32::from(lane.has_exceptions);
         for range in std::iter::once(exceptions).chain(self.list_ranges(lane)) {
             let range = rows.column.clamp_range(range);
@@ -243,7 +267,10 @@ impl Histogram {
     pub(super) fn apply_changes(&mut self, lane: Lane, changes: &[CodeChange]) {
         let is_in_window = self.create_window_test(lane);
         let count_codes = |get_code: fn(&CodeChange) -> u16| {
-            let rows = changes.iter().map(|change| (get_code(change), change.ordinal));
+            let project_code =
+                |code| self.cuts.as_ref().map_or(Some(code), |it| it.project_code(code));
+            let rows =
+                changes.iter().filter_map(|it| Some((project_code(get_code(it))?, it.ordinal)));
             let rows = rows.filter(|&(code, _)| is_in_window(code)).sorted_unstable();
             let (exact, inexact_rows): (Vec<_>, _) = rows.partition(|(code, _)| code % 2 == 1);
             let runs = exact.chunk_by(|left, right| left.0 == right.0);

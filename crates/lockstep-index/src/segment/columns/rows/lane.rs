@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SegmentView;
 use crate::columns::layout::FIRST_VALUE_CODE;
-use crate::columns::{Column, ColumnKind, ColumnOverlay, ColumnValue, Columns};
+use crate::columns::{Column, ColumnKind, ColumnOverlay, ColumnValue, Columns, Number};
 
 /// The lane code that says nothing about a document's values.
 pub(super) const EXCEPTION: u32 = 0;
@@ -93,6 +93,8 @@ pub(in crate::segment::columns) struct Lane<'a> {
     /// Whether a row may have an even code, and whether it may have [`EXCEPTION`].
     pub(super) has_inexact_rows: bool,
     pub has_exceptions: bool,
+    /// Unless it is empty, a histogram counts the ranges between these numbers instead of the values.
+    pub bounds: &'a [Number],
 }
 
 impl<'a> Lane<'a> {
@@ -112,8 +114,14 @@ impl<'a> Lane<'a> {
     pub(super) fn new(columns: &'a Columns, index: usize) -> Self {
         let layout = &columns.rows.lanes[index];
         let has_exceptions = layout.has_exceptions;
-        let lane = Self { index, layout, columns, has_inexact_rows: false, has_exceptions };
+        let lane =
+            Self { index, layout, columns, has_inexact_rows: false, has_exceptions, bounds: &[] };
         Self { has_inexact_rows: has_exceptions || lane.is_sampled(), ..lane }
+    }
+
+    /// Returns `None` for a lane without an order.
+    pub fn with_bounds(self, bounds: &'a [Number]) -> Option<Self> {
+        self.get_max_tie_distance().map(|_| Self { bounds, ..self })
     }
 
     pub fn get_word(&self) -> usize {

@@ -20,6 +20,7 @@ mod lane_column;
 mod lane_test;
 mod matches;
 mod price_lanes;
+mod range_cuts;
 mod range_table;
 mod row_set;
 mod summary;

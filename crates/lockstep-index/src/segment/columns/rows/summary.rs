@@ -138,7 +138,11 @@ pub(in crate::segment::columns) fn find_summary(
     let missing = Vec::from_iter(missing.map(|(lane, count)| (*lane, count.map(add_margin))));
     let summary = summary.take_if(|_| missing.is_empty()).unwrap_or_else(|| {
         let mut histograms = summary.map_or_else(Vec::new, |summary| summary.histograms.clone());
-        histograms.retain(|(index, ..)| missing.iter().all(|(lane, _)| lane.index != *index));
+        // A lane keeps one histogram of values and one of ranges.
+        histograms.retain(|(index, _, histogram)| {
+            let identity = (*index, histogram.get_bounds().is_empty());
+            missing.iter().all(|(lane, _)| (lane.index, lane.bounds.is_empty()) != identity)
+        });
         let (live_count, counted) = count_source(segment, source, &missing);
         for ((Lane { index, .. }, _), histogram) in missing.iter().zip(counted) {
             histograms.push((*index, segment.overlay().rows.get_lane_stamp(*index), histogram));
@@ -175,7 +179,7 @@ fn count_source(
             return (total - other_count, histograms);
         }
     }
-    let mut histograms = vec![Histogram::default(); facets.len()];
+    let mut histograms = Vec::from_iter(facets.iter().map(|(lane, _)| Histogram::new(*lane)));
     let visit_all = |visit: BatchVisitor| (source.visit_documents)(None, visit);
     (add_documents(segment, visit_all, facets, &mut histograms), histograms)
 }
@@ -198,7 +202,8 @@ pub(in crate::segment::columns) fn subtract_documents(
 
 impl Summary {
     fn get_histogram(&self, lane: Lane<'_>) -> Option<&Histogram> {
-        self.histograms.iter().find(|(index, ..)| *index == lane.index).map(|(.., it)| it)
+        let own = self.histograms.iter().filter(|(index, ..)| *index == lane.index);
+        own.map(|(.., it)| it).find(|it| it.get_bounds() == lane.bounds)
     }
 
     fn is_current(&self, segment: &SegmentView) -> bool {
