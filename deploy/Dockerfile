@@ -1,13 +1,12 @@
 # From the repository's root: docker build --file deploy/Dockerfile --tag lockstep .
 
 FROM rust:1.95-bookworm AS build
-RUN rustup component add llvm-tools
 WORKDIR /source
 COPY . .
-RUN deploy/build-optimized
+RUN cargo build --locked --release
 
 FROM debian:bookworm-slim
-COPY --from=build /source/dist/lockstep /usr/local/bin/
+COPY --from=build /source/target/release/lockstep /usr/local/bin/
 RUN install -d -m 700 -o 10001 -g 10001 /var/lib/lockstep
 USER 10001:10001
 ENV LOCKSTEP_DATA_DIR=/var/lib/lockstep LOCKSTEP_HTTP_ADDR=0.0.0.0:7700
