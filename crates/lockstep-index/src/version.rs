@@ -216,6 +216,11 @@ impl IndexView {
         Some(Self { schema: self.schema.with_settings(settings), ..self.clone() })
     }
 
+    /// Iterates over the dotted paths of the ranges of `elementAttributes`.
+    pub fn iterate_range_paths(&self) -> impl Iterator<Item = &str> {
+        self.schema.range_paths.iter().map(String::as_str)
+    }
+
     pub fn tokenizer(&self) -> &Tokenizer {
         &self.schema.tokenizer
     }

@@ -9,6 +9,7 @@ use lockstep_index::limits::MAX_DOCUMENT_ID_BYTES;
 use lockstep_index::{IndexView, SegmentView, Version};
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 
+use crate::elements::resolve_listing;
 use crate::hits::{AttributeSet, AttributeWriter, READ_BYTE_UNITS};
 use crate::json::{write_member, write_separator};
 use crate::paging::{Candidates, count_below, count_candidates, find_page};
@@ -50,6 +51,7 @@ pub fn fetch_documents(
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
     let index = version.get_index(index_uid)?;
+    let request = &*resolve_listing(index.settings(), request)?;
     let listing = Listing::new(index, request, work)?;
     let (total, remaining_count) = (listing.total, listing.count_remaining());
     let range = request.pagination.get_hit_range(remaining_count);

@@ -5,8 +5,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use lockstep_index::columns::{FieldView, list_column_paths};
-use lockstep_index::filter::{WorkScale, describe_filterable_attributes};
+use lockstep_index::columns::list_column_paths;
+use lockstep_index::filter::{Filter, WorkScale, describe_filterable_attributes};
 use lockstep_index::{
     FilterableRule, IndexView, Settings, is_path_within, matches_attribute_pattern,
 };
@@ -33,11 +33,16 @@ pub(crate) fn resolve_facet_paths<'a>(
         }))
     });
     let is_visible = |path: &str| {
+        let filter = restrictions.filter.as_ref().filter(|_| restrictions.hides_elements(path));
         (restrictions.filter.is_none() && index.field_distribution().contains_key(path))
             || (index.segments().iter().zip(&*visible))
-                .any(|(segment, documents)| FieldView::new(segment, path).exists_in(documents))
+                .any(|(segment, it)| Filter::open_field(filter, segment, path).exists_in(it))
     };
-    let mut add_path = |path| match !restrictions.excluded.contains(path) && paths.insert(path) {
+    let is_excluded = |path: &str| {
+        let mut bounds = settings.find_range_bounds(path).into_iter().flatten();
+        restrictions.excluded.contains(path) || bounds.any(|it| restrictions.excluded.contains(&it))
+    };
+    let mut add_path = |path| match !is_excluded(path) && paths.insert(path) {
         true => work.charge_units(scale.get_field_units()),
         false => Ok(()),
     };
@@ -47,12 +52,16 @@ pub(crate) fn resolve_facet_paths<'a>(
             work.charge_units(scale.get_field_units() + filter_units.unwrap_or(0))?;
             let prefix = if pattern.starts_with('*') { "" } else { &pattern[..pattern.len() - 1] };
             let lists = index.segments().iter().map(|segment| list_column_paths(segment, prefix));
-            for path in lists.kmerge().dedup() {
+            for path in lists.kmerge().dedup().chain(index.iterate_range_paths()) {
                 work.check_cancellation()?;
                 let is_selected = matches_attribute_pattern(path, pattern)
                     && is_filterable(settings, path)
                     && is_displayed(settings, path);
-                if is_selected && is_visible(path) {
+                let has_values = || match settings.find_range_bounds(path) {
+                    Some(bounds) => bounds.iter().any(|bound| is_visible(bound)),
+                    None => is_visible(path),
+                };
+                if is_selected && has_values() {
                     add_path(path)?;
                 }
             }
@@ -68,6 +77,9 @@ pub(crate) fn resolve_facet_paths<'a>(
             );
             return Err(ApiError::new(ErrorCode::InvalidSearchFacets, message));
         } else if restrictions.filter.is_some() || may_have_path(index, pattern) {
+            let code = ErrorCode::InvalidSearchFacets;
+            let mut bounds = settings.find_range_bounds(pattern).into_iter().flatten();
+            bounds.try_for_each(|bound| restrictions.excluded.check_path(&bound, code))?;
             add_path(pattern)?;
         }
     }
@@ -87,7 +99,10 @@ pub(crate) fn is_wildcard(settings: &Settings, pattern: &str) -> bool {
 }
 
 pub(crate) fn is_filterable(settings: &Settings, path: &str) -> bool {
-    settings.get_filterable_features(path).is_some_and(|features| features.is_filterable())
+    match settings.find_range_bounds(path) {
+        Some(bounds) => bounds.iter().all(|bound| is_filterable(settings, bound)),
+        None => settings.get_filterable_features(path).is_some_and(|it| it.is_filterable()),
+    }
 }
 
 fn is_displayed(settings: &Settings, path: &str) -> bool {

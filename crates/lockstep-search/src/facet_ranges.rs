@@ -23,6 +23,12 @@ pub(crate) fn list_range_facets<'a>(
                 format!("Invalid `facetRanges`: Attribute `{path}` is not filterable. {available}");
             return Err(ApiError::new(ErrorCode::InvalidSearchFacetRanges, message));
         }
+        for bound in index.settings().find_range_bounds(path).into_iter().flatten() {
+            request
+                .restrictions
+                .excluded
+                .check_path(&bound, ErrorCode::InvalidSearchFacetRanges)?;
+        }
         work.charge_units(WorkScale::new(index).get_field_units())?;
         let facet = FacetRequest::new(index, path, Some(FacetOrder::Alpha), Some(bounds.len()));
         Ok(FacetRequest { counts_ranges: true, ..facet })

@@ -4,10 +4,10 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 
 use croaring::Bitmap;
-use itertools::{Either, Itertools};
+use itertools::{Either, Itertools, izip};
 use lockstep_index::columns::{
-    ColumnValue, FacetCounts, FieldView, MatchSet, Number, ValueCount, ValueInterner, ValueKey,
-    find_range,
+    ColumnValue, FacetCounts, FieldView, MatchSet, Number, RangeCounts, ValueCount, ValueInterner,
+    ValueKey, find_range,
 };
 use lockstep_index::filter::Filter;
 use lockstep_index::{FacetOrder, IndexView, SegmentView};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::SearchRequest;
+use crate::elements::range_facets::RangeGroups;
 use crate::facet_values::ValueSelection;
 use crate::group_sets::GroupSets;
 use crate::json::{write_key, write_member, write_separator, write_value};
@@ -71,6 +72,11 @@ impl<'a> FacetRequest<'a> {
     /// The number of first values in ascending order that decide the facet, unless all do.
     pub fn get_value_limit(self) -> Option<usize> {
         (self.order == FacetOrder::Alpha && self.facet_query.is_none()).then_some(self.limit)
+    }
+
+    /// Like [`Self::get_value_limit`] for a range. A facet search returns no numbers.
+    fn get_range_limit(self) -> Option<usize> {
+        self.facet_query.map_or(self.get_value_limit().filter(|_| !self.counts_ranges), |_| Some(0))
     }
 }
 
@@ -142,6 +148,20 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
         self.work.check_cancellation()?;
         if self.distinct.is_some() || self.sources.len() > 1 {
             return self.count_groups(request).map(ValueCounts::Groups);
+        }
+        if let Some(bounds) = self.sources[0].index.settings().find_range_bounds(request.path) {
+            if request.counts_ranges {
+                return self.count_groups(request).map(ValueCounts::Groups);
+            }
+            let mut counts = RangeCounts::default();
+            for (segment, matches, filter) in self.iterate_segments() {
+                if matches.count_documents() > 0 {
+                    Filter::open_range(filter, segment, &bounds)
+                        .count_matches(matches, &mut counts);
+                }
+            }
+            let counts = counts.list_values(request.path, request.get_range_limit())?;
+            return Ok(ValueCounts::Documents(counts, Vec::new()));
         }
         if request.counts_ranges {
             return Ok(ValueCounts::Listed(self.count_ranges(request.path), None));
@@ -231,23 +251,38 @@ impl<'a, 'm> FacetCounter<'a, 'm> {
             self.groups.get_or_init(|| groups);
         }
         let mut interner = ValueInterner::new(self.work, true);
-        let mut members = GroupSets::default();
-        for ((segment, _, filter), (ordinals, groups)) in
-            self.iterate_segments().zip(self.groups.get().into_iter().flat_map(|it| &it.segments))
+        let (mut members, mut ranges) = (GroupSets::default(), RangeGroups::default());
+        let indexes = self.sources.iter().flat_map(|it| it.matches.iter().map(|_| it.index));
+        let segments = self.groups.get().into_iter().flat_map(|it| &it.segments);
+        for ((segment, _, filter), index, (ordinals, groups)) in
+            izip!(self.iterate_segments(), indexes, segments)
         {
+            if let Some(bounds) = index.settings().find_range_bounds(request.path) {
+                let field = Filter::open_range(filter, segment, &bounds);
+                ranges.add_documents(&field, (ordinals, groups), self.work)?;
+                continue;
+            }
             let field = Filter::open_field(filter, segment, request.path);
             interner.visit_ids(&field, (ordinals, usize::MAX), |position, id| {
                 members.add_group(id, groups[position]);
             })?;
         }
         let values = interner.into_spellings().into_iter().zip(members.into_sets());
+        let integers = ranges.list_values(request.path, request.get_range_limit(), self.work)?;
+        let values = values.chain(integers);
         if request.counts_ranges {
             return Ok(unite_ranges(
                 values,
                 self.sources[0].request.get_range_bounds(request.path),
             ));
         }
-        Ok(values.sorted_unstable_by_key(|(value, _)| *value).collect())
+        let mut values = Vec::from_iter(values);
+        values.sort_unstable_by_key(|(value, _)| *value);
+        // One index may store a number that is in a range of another.
+        values.dedup_by(|next, previous| {
+            (next.0 == previous.0).then(|| previous.1 |= &next.1).is_some()
+        });
+        Ok(values)
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod distinct;
 mod documents;
+mod elements;
 mod executor;
 mod facet_paths;
 mod facet_ranges;

@@ -1,14 +1,20 @@
 //! The queries of one request, each with its index.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use lockstep_index::{IndexView, Version};
-use lockstep_types::ApiError;
+use lockstep_types::{ApiError, WorkContext};
 use smallvec::SmallVec;
 
 use crate::SearchRequest;
+use crate::elements::{
+    Finding, Interpretation, Probe, interpret_query, may_interpret, may_use_elements,
+    resolve_request, run_probes,
+};
 use crate::price_lists::IndexOpener;
+use crate::validation::add_context;
 
 /// One query of a request.
 #[derive(Clone, Copy)]
@@ -37,10 +43,19 @@ struct OpenedQuery<'a> {
     index_uid: &'a str,
     request: &'a SearchRequest,
     index: Result<Cow<'a, Arc<IndexView>>, ApiError>,
+    /// Set only for the first query with this index and text.
+    interpretation: OnceCell<Result<Option<Box<Interpretation>>, ApiError>>,
+    /// It holds `None` if that changes nothing.
+    resolved: OnceCell<Result<Option<Box<SearchRequest>>, ApiError>>,
 }
 
-/// Every search opens its indexes here: on a single node, on a coordinator and on a shard.
-pub(crate) struct QuerySet<'a>(SmallVec<[OpenedQuery<'a>; 1]>);
+/// Every search opens its indexes here: on a single node, on a coordinator and on a shard. The first
+/// use of a query [resolves its elements](crate::elements).
+pub(crate) struct QuerySet<'a> {
+    queries: SmallVec<[OpenedQuery<'a>; 1]>,
+    /// The budget of all interpretations.
+    work: OnceCell<WorkContext>,
+}
 
 impl<'a> QuerySet<'a> {
     /// `queries` are pairs of an index uid and a request.
@@ -53,19 +68,90 @@ impl<'a> QuerySet<'a> {
             index_uid,
             request,
             index: opener.open_index(index_uid, request),
+            interpretation: OnceCell::new(),
+            resolved: OnceCell::new(),
         };
-        Self(queries.into_iter().map(open_query).collect())
+        Self { queries: queries.into_iter().map(open_query).collect(), work: OnceCell::new() }
     }
 
-    /// Fails if the index of the query could not be opened.
+    /// Like [`Self::open`], for queries that a coordinator has resolved.
+    pub fn open_resolved(
+        version: &'a Version,
+        queries: impl IntoIterator<Item = (&'a str, &'a SearchRequest)>,
+    ) -> Self {
+        let mut set = Self::open(version, queries);
+        set.queries.iter_mut().for_each(|query| query.resolved = Ok(None).into());
+        set
+    }
+
+    /// Fails if the index of the query could not be opened, or its elements could not be resolved.
     pub fn get_query(&self, position: usize) -> Result<BoundQuery<'_>, ApiError> {
-        let OpenedQuery { index_uid, request, index } = &self.0[position];
+        let query = self.get_unresolved(position)?;
+        if !may_use_elements(query.index.settings(), query.request) {
+            return Ok(query);
+        }
+        let resolve = || {
+            let interpretation = self.find_interpretation(query, &mut |query, probes| {
+                let work = self.work.get_or_init(WorkContext::default);
+                run_probes(query.index, &query.request.restrictions, &probes, work)
+            })?;
+            let resolved = resolve_request(query.index.settings(), query.request, interpretation)?;
+            Ok(resolved.map(Box::new))
+        };
+        match self.queries[position].resolved.get_or_init(resolve) {
+            Ok(resolved) => {
+                Ok(BoundQuery { request: resolved.as_deref().unwrap_or(query.request), ..query })
+            }
+            Err(error) => Err(add_context(error.clone(), &format!("Index `{}`", query.index_uid))),
+        }
+    }
+
+    /// Omits the queries for which [`Self::get_query`] fails.
+    pub fn iterate_queries(&self) -> impl Iterator<Item = BoundQuery<'_>> + Clone {
+        (0..self.queries.len()).filter_map(|position| self.get_query(position).ok())
+    }
+
+    /// Iterates over the uid and the view of each index that was opened, and resolves no query.
+    pub fn iterate_indexes(&self) -> impl Iterator<Item = (&str, &IndexView)> {
+        let queries = (0..self.queries.len()).filter_map(|it| self.get_unresolved(it).ok());
+        queries.map(|query| (query.index_uid, query.index))
+    }
+
+    /// Interprets all texts with `run_probes` instead of the local documents. It precedes every use of
+    /// a query.
+    pub fn interpret_all(
+        &self,
+        mut run_probes: impl FnMut(BoundQuery<'_>, Vec<Probe>) -> Result<Vec<Finding>, ApiError>,
+    ) {
+        for query in (0..self.queries.len()).filter_map(|it| self.get_unresolved(it).ok()) {
+            // `get_query` returns the error.
+            let _ = self.find_interpretation(query, &mut run_probes);
+        }
+    }
+
+    fn get_unresolved(&self, position: usize) -> Result<BoundQuery<'_>, ApiError> {
+        let OpenedQuery { index_uid, request, index, .. } = &self.queries[position];
         let index = index.as_ref().map_err(ApiError::clone)?;
         Ok(BoundQuery { position, index_uid, index, request })
     }
 
-    /// Omits the queries whose index could not be opened.
-    pub fn iterate_queries(&self) -> impl Iterator<Item = BoundQuery<'_>> + Clone {
-        (0..self.0.len()).filter_map(|position| self.get_query(position).ok())
+    /// The queries of one request have the same restrictions in one index.
+    fn find_interpretation(
+        &self,
+        query: BoundQuery<'_>,
+        run_probes: &mut impl FnMut(BoundQuery<'_>, Vec<Probe>) -> Result<Vec<Finding>, ApiError>,
+    ) -> Result<Option<&Interpretation>, ApiError> {
+        if !may_interpret(query.index.settings(), query.request) {
+            return Ok(None);
+        }
+        let has_same_text = |other: &&OpenedQuery| {
+            other.index_uid == query.index_uid && other.request.query == query.request.query
+        };
+        let first = self.queries.iter().find(has_same_text).expect("the query has its own text");
+        let interpretation = first.interpretation.get_or_init(|| {
+            let run_probes = &mut |probes| run_probes(query, probes);
+            Ok(interpret_query(query.index, query.request, run_probes)?.map(Box::new))
+        });
+        interpretation.as_ref().map(Option::as_deref).map_err(ApiError::clone)
     }
 }

@@ -120,8 +120,8 @@ impl ResultCache {
         // Opening checks the access to each index. It derives a new view for price lists, which no
         // entry can have.
         let query_set = QuerySet::open(version, queries.iter().copied());
-        let views = query_set.iterate_queries().filter_map(|query| {
-            version.indexes.get(query.index_uid).filter(|view| std::ptr::eq(&***view, query.index))
+        let views = query_set.iterate_indexes().filter_map(|(uid, index)| {
+            version.indexes.get(uid).filter(|view| std::ptr::eq(&***view, index))
         });
         let views = SmallVec::<[_; 4]>::from_iter(views);
         let is_cacheable = views.len() == queries.len();

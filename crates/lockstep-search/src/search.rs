@@ -65,7 +65,13 @@ pub(crate) fn write_search<'a>(
         executor.write_hits(&Vec::from_iter(page), |_, _| {}, output)?;
     }
     output.push(b']');
-    write_member(output, "query", &request.query);
+    match &request.interpreted {
+        None => write_member(output, "query", &request.query),
+        Some((query, filter)) => {
+            write_member(output, "query", query);
+            write_member(output, "appliedFilter", filter);
+        }
+    }
     write_pagination(request.pagination, result.total_hits, output);
     if request.facets.is_some() || request.facet_ranges.is_some() {
         let matches = &IndexMatches::from_query(query, scope.distinct, result.matches);

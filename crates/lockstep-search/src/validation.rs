@@ -6,6 +6,7 @@ use lockstep_index::{RankingRule, Settings};
 use lockstep_types::{ApiError, ErrorCode};
 
 use crate::SearchRequest;
+use crate::elements::{check_distinct_path, check_not_range};
 use crate::facet_paths::is_filterable;
 use crate::ranking::SortCriterion;
 
@@ -25,6 +26,7 @@ pub(crate) fn validate_request(
         return Err(ApiError::new(ErrorCode::InvalidSearchSort, message));
     }
     check_sortable(settings, &request.sort, ErrorCode::InvalidSearchSort)?;
+    distinct.iter().try_for_each(|it| check_distinct_path(settings, &request.restrictions, it))?;
     if let Some(path) = distinct.filter(|path| !is_default && !is_filterable(settings, path)) {
         let message = format!(
             "Attribute `{path}` is not filterable and thus, cannot be used as distinct attribute. {}",
@@ -40,6 +42,7 @@ pub(crate) fn check_sortable(
     criteria: &[SortCriterion],
     error_code: ErrorCode,
 ) -> Result<(), ApiError> {
+    criteria.iter().try_for_each(|it| check_not_range(settings, &it.field, error_code))?;
     let Some(criterion) = criteria.iter().find(|criterion| !settings.is_sortable(&criterion.field))
     else {
         return Ok(());

@@ -141,6 +141,9 @@ impl Access {
         for patterns in rules.iter().flat_map(|rules| rules.iterate_index_exclusions(index_uid)) {
             restrictions.exclude_attributes(patterns);
         }
+        for array in rules.iter().flat_map(|rules| rules.iterate_hidden_arrays(index_uid)) {
+            restrictions.hide_elements(array);
+        }
         restrictions.restrict_prices(self.get_price_access(index_uid));
         Ok(restrictions)
     }

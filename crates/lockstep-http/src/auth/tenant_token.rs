@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use lockstep_index::validate_array_names;
 use lockstep_search::{ExcludedAttributes, PriceLists};
 use lockstep_tasks::matches_index_pattern;
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
@@ -19,7 +20,7 @@ use crate::response::{ApiResult, api_error};
 
 /// The restrictions of a key or a rule, as [`normalize_claim_name`] returns them. RFC 7519 requires
 /// that any other unknown claim is ignored.
-const RESTRICTION_NAMES: [&str; 9] = [
+const RESTRICTION_NAMES: [&str; 10] = [
     "action",
     "excludeattribute",
     "excludedattribute",
@@ -27,6 +28,7 @@ const RESTRICTION_NAMES: [&str; 9] = [
     "filter",
     "index",
     "indexe",
+    "matchedelement",
     "maxsearchespersecond",
     "pricelist",
 ];
@@ -66,13 +68,18 @@ impl Claims {
         if let Some(name) = self.other_claims.keys().find(is_restriction) {
             return Err(build_decode_error(format!(
                 "the top-level claim `{name}` restricts nothing. Put index patterns, `filter`, \
-                 `excludeAttributes` and `priceLists` in `searchRules`, the expiry in `exp`, and \
-                 the rate limit in `maxSearchesPerSecond`"
+                 `excludeAttributes`, `matchedElements` and `priceLists` in `searchRules`, the \
+                 expiry in `exp`, and the rate limit in `maxSearchesPerSecond`"
             )));
         }
         for values in self.search_rules.iterate_rules().filter_map(|it| it.price_lists.as_deref()) {
             (PriceLists::from_values(values).and_then(PriceLists::check_not_empty))
                 .map_err(|cause| build_decode_error(format!("in `priceLists`: {cause}")))?;
+        }
+        for names in self.search_rules.iterate_rules().filter_map(|it| it.matched_elements.as_ref())
+        {
+            validate_array_names(names)
+                .map_err(|cause| build_decode_error(format!("in `matchedElements`: {cause}")))?;
         }
         (self.search_rules.iterate_exclusions())
             .try_for_each(ExcludedAttributes::validate_patterns)
@@ -86,6 +93,7 @@ impl Claims {
 pub(super) struct SearchRule {
     filter: Option<Value>,
     exclude_attributes: Option<Arc<[String]>>,
+    matched_elements: Option<Vec<String>>,
     price_lists: Option<Vec<Value>>,
 }
 
@@ -93,7 +101,7 @@ pub(super) struct SearchRule {
 #[serde(
     untagged,
     expecting = "`searchRules` must list index patterns or map them to objects with \
-                 `filter`, `excludeAttributes` and `priceLists`"
+                 `filter`, `excludeAttributes`, `matchedElements` and `priceLists`"
 )]
 pub(super) enum SearchRules {
     Patterns(Vec<String>),
@@ -146,6 +154,12 @@ impl SearchRules {
     ) -> impl Iterator<Item = Arc<[String]>> {
         let rules = self.iterate_matching_rules(index_uid);
         rules.filter_map(|(_, rule)| rule.as_ref()?.exclude_attributes.clone())
+    }
+
+    /// Returns the `matchedElements` of every rule that matches `index_uid`.
+    pub(super) fn iterate_hidden_arrays(&self, index_uid: &str) -> impl Iterator<Item = &String> {
+        let rules = self.iterate_matching_rules(index_uid);
+        rules.filter_map(|(_, rule)| rule.as_ref()?.matched_elements.as_ref()).flatten()
     }
 
     pub(super) fn has_exclusions(&self) -> bool {

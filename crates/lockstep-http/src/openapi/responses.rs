@@ -126,6 +126,8 @@ struct SearchResult {
     hits: Vec<Hit>,
     /// Absent from a federated search.
     query: Option<String>,
+    /// The filter that has replaced the words of `query` that are values of `elementAttributes`.
+    applied_filter: Option<String>,
     /// Present in each of the `results` of a multi-search.
     index_uid: Option<String>,
     #[serde(flatten)]

@@ -22,6 +22,9 @@ use self::pool::{CachePool, EntryStats, PoolMember};
 /// In a smaller section, computing an entry is about as fast as caching it.
 const MIN_DOCUMENT_COUNT: u32 = 2048;
 
+/// The `document_count` of an entry that is worth caching in a section of any size.
+pub(crate) const ANY_SECTION_SIZE: u32 = MIN_DOCUMENT_COUNT;
+
 /// The approximate size of a key and its bookkeeping.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
 /// The size of a roaring container's header, key and pointer.

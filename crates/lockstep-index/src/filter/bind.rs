@@ -8,10 +8,11 @@ use croaring::Bitmap;
 use lockstep_types::WorkContext;
 
 use super::node::{Leaf, Node, Operation};
+use super::range::RangeTest;
 use super::{Condition, Expression};
 use crate::columns::layout::{
     FIRST_VALUE_CODE, FLATTENED_TABLE_DEPTH, OBJECT_CODE, format_dotted_keys_path,
-    format_element_reference, format_references_path,
+    format_element_reference, format_references_path, is_dotted_keys_path,
 };
 use crate::columns::*;
 use crate::{SegmentView, iterate_parent_paths, strip_parent_path};
@@ -80,6 +81,17 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                         nested.chain([leaf]).map(|it| Node::new(expression, it)).collect(),
                     )
                 }
+            }
+            Expression::Range { bounds, condition } => {
+                let bounds = RangeBounds::new(self.scope, bounds);
+                Operation::Range(Box::new(RangeTest::new(bounds, condition, self.work)))
+            }
+            // The document's own column has the same matches in fewer postings.
+            Expression::Elements { inner, .. }
+                if matches!(**inner, Expression::Condition { condition: Condition::In(_), .. })
+                    && self.depth == 0 =>
+            {
+                return self.bind_expression(inner);
             }
             Expression::Elements { path, inner } => {
                 let arrays = self.bind_arrays(expression).into_iter();
@@ -226,37 +238,37 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
         })
     }
 
+    /// Returns the elements that satisfy an element condition of `filter` whose path satisfies
+    /// `is_selected`, if there is such a condition.
+    pub fn select_elements(
+        self,
+        filter: &'w Expression,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Option<ElementSelection<'a>> {
+        let (mut arrays, mut objects) = (BTreeMap::new(), None);
+        let conditions = filter.list_selecting_conditions().into_iter();
+        for (expression, parent, inner) in conditions.filter(|(_, path, _)| is_selected(path)) {
+            for (array_path, field, codes) in self.bind_arrays(expression) {
+                arrays.entry(array_path).or_insert((field, Vec::new())).1.push(codes);
+            }
+            let objects = objects.get_or_insert_with(Bitmap::new);
+            if let Some(node) = self.bind_object(expression, parent, inner) {
+                let universe = Bitmap::from_range(0..self.scope.get_document_count());
+                objects.or_inplace(&node.select_documents(&universe));
+            }
+        }
+        let arrays = arrays.into_iter().map(|(path, (field, conditions))| {
+            SelectedArray::new(is_dotted_keys_path(&path), field, conditions)
+        });
+        Some(ElementSelection { objects: objects?, arrays: arrays.collect() })
+    }
+
     /// Opens the field at `path`, restricted to the elements that satisfy an element condition of
     /// `filter` on an object that holds it, if there is one.
     pub fn open_restricted_field(self, filter: &'w Expression, path: &str) -> FieldView<'a> {
-        let (mut pending, mut arrays, mut objects) = (vec![filter], BTreeMap::new(), None);
-        while let Some(expression) = pending.pop() {
-            match expression {
-                Expression::And(operands)
-                | Expression::Or(operands)
-                | Expression::Stored(operands) => pending.extend(operands.iter().map(Arc::as_ref)),
-                Expression::Elements { path: parent, inner }
-                    if strip_parent_path(path, parent).is_some() =>
-                {
-                    for (array_path, field, codes) in self.bind_arrays(expression) {
-                        arrays.entry(array_path).or_insert((field, Vec::new())).1.push(codes);
-                    }
-                    let objects = objects.get_or_insert_with(Bitmap::new);
-                    if let Some(node) = self.bind_object(expression, parent, inner) {
-                        let universe = Bitmap::from_range(0..self.scope.get_document_count());
-                        objects.or_inplace(&node.select_documents(&universe));
-                    }
-                }
-                _ => {}
-            }
-        }
         let field = self.scope.open_field(ColumnKind::Values, path);
-        match objects {
-            Some(objects) => field.restrict_elements(ElementRestriction::new(
-                path,
-                arrays.into_values(),
-                objects,
-            )),
+        match self.select_elements(filter, |parent| strip_parent_path(path, parent).is_some()) {
+            Some(selection) => field.restrict_elements(ElementRestriction::new(path, selection)),
             None => field,
         }
     }

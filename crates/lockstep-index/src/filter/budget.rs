@@ -120,6 +120,11 @@ impl WorkScale {
                 100 * pattern_bytes as u64 + scan_units * substrings.patterns.len().min(2) as u64
             }
             Expression::Condition { .. } => LOOKUP_UNITS + value_count / 8,
+            Expression::Range { condition, .. } => {
+                let literal_count =
+                    if let Condition::In(list) = condition { list.len() } else { 1 };
+                (literal_count as u64 + 1) * LOOKUP_UNITS + value_count / 4
+            }
             Expression::Elements { inner, .. } => value_count / 4 + self.sum_units(inner),
             Expression::Not(operand) => count / 64 + self.sum_units(operand),
             Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {

@@ -42,7 +42,7 @@ pub(crate) enum Condition {
     Exists,
     IsNull,
     IsEmpty,
-    /// A validated condition whose codes the function resolves, under the rules of a logged task.
+    /// A validated condition whose codes the function resolves, as under the rules of a logged task.
     #[serde(skip)]
     Custom(Box<Self>, fn(&Self, &Column) -> CodeSet),
 }
@@ -108,7 +108,7 @@ impl Literal {
     }
 
     /// Returns the JSON number that equals the literal.
-    fn get_equal_number(&self) -> Option<Number> {
+    pub(super) fn get_equal_number(&self) -> Option<Number> {
         self.number.filter(|_| !self.is_identifier)
     }
 
@@ -156,6 +156,18 @@ impl Condition {
                 Self::Contains(Substrings { patterns: vec![pattern], automaton: OnceLock::new() })
             }
         }
+    }
+
+    /// See [`super::Filter::from_spelling`].
+    pub fn from_spelling(spelling: &str) -> Self {
+        Self::Custom(Self::StartsWith(spelling.to_owned()).into(), |condition, column| {
+            let Self::StartsWith(spelling) = condition else { unreachable!("it is built above") };
+            let codes = Self::In(vec![Literal::new(spelling, true)]).resolve_codes(column);
+            let codes = codes.iterate_ranges().flatten().filter(|&code| {
+                code >= FIRST_VALUE_CODE && column.get_value(code).get_spelling() == **spelling
+            });
+            CodeSet::new(column, codes.map(to_range))
+        })
     }
 
     /// Makes an `IN` or `CONTAINS` condition also match what `other`, of the same kind, matches.
@@ -356,7 +368,7 @@ impl Substrings {
 }
 
 /// Returns `None` if a bound is no number.
-fn convert_to_numbers(
+pub(super) fn convert_to_numbers(
     lower: &Bound<Literal>,
     upper: &Bound<Literal>,
 ) -> Option<(Bound<Number>, Bound<Number>)> {

@@ -7,7 +7,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde_json::Value;
 
 use super::condition::Condition;
-use super::{Expression, Filter, WorkScale};
+use super::{ElementRules, Expression, Filter, WorkScale};
 use crate::IndexView;
 use crate::columns::FieldView;
 
@@ -28,6 +28,7 @@ pub fn parse_deletion_filter(json: &Value) -> Result<Filter, ApiError> {
 /// Makes every check of a deletion by `json` in `index`, without evaluating the filter.
 pub fn check_deletion_filter(index: &IndexView, json: &Value) -> Result<Filter, ApiError> {
     let filter = parse_deletion_filter(json)?;
+    ElementRules::new(index.settings(), ERROR_CODE).check_deletion_filter(&filter)?;
     filter.validate(index.settings(), ERROR_CODE)?;
     WorkScale::new(index).check_deletion_work(&filter)?;
     check_negations(index, &filter)?;
@@ -55,7 +56,7 @@ impl Filter {
                     );
                     return Err(ApiError::new(ERROR_CODE, message));
                 }
-                Expression::Condition { .. } => {}
+                Expression::Condition { .. } | Expression::Range { .. } => {}
                 Expression::Not(inner) => pending.push((inner, !is_negated)),
                 Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
                 Expression::And(operands)
@@ -103,6 +104,7 @@ fn list_negated_paths(filter: &Filter) -> Vec<&str> {
     while let Some((expression, is_negated)) = pending.pop() {
         match expression {
             Expression::Condition { path, .. } => paths.extend(is_negated.then_some(&**path)),
+            Expression::Range { .. } => {}
             Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
             Expression::Not(operand) => pending.push((operand, !is_negated)),
             Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {

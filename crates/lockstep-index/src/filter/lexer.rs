@@ -33,6 +33,17 @@ pub(super) fn read_token(input: &str) -> Result<(Token<'_>, usize), String> {
     }
 }
 
+/// Returns the attribute `name` as a filter spells it.
+pub fn format_name(name: &str) -> Cow<'_, str> {
+    let is_word = read_token(name) == Ok((Token::Word(name), name.len())) && !name.starts_with('_');
+    if is_word { name.into() } else { format_value(name).into() }
+}
+
+/// Returns `text` in quotes.
+pub fn format_value(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+}
+
 fn is_word_character(character: char) -> bool {
     character.is_alphanumeric() || matches!(character, '_' | '-' | '.')
 }

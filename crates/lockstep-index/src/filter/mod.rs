@@ -6,11 +6,14 @@ mod bind;
 mod budget;
 mod condition;
 mod deletion;
+mod elements;
 mod evaluate;
+mod expression;
 mod lexer;
 mod node;
 mod parser;
 mod plan;
+mod range;
 
 use std::sync::Arc;
 
@@ -25,10 +28,13 @@ pub use self::condition::find_equal_number;
 pub(crate) use self::condition::{Condition, Literal};
 pub(crate) use self::deletion::list_missing_paths;
 pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
+pub use self::elements::ElementRules;
 pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
+use self::expression::Expression;
+pub use self::lexer::{format_name, format_value};
 pub use self::plan::select_matches;
-use crate::columns::{Columns, FieldView};
-use crate::{FilterableFeatures, IndexView, SegmentView, Settings};
+use crate::columns::{Columns, ElementSelection, FieldView, RangeField};
+use crate::{FilterableFeatures, IndexView, SegmentView, Settings, get_top_level_name};
 
 /// Deepest nesting of parentheses, braces and `NOT`.
 pub const MAX_FILTER_DEPTH: usize = 150;
@@ -40,25 +46,6 @@ pub const MAX_CONDITION_COUNT: usize = 10_000;
 /// A parsed filter, independent of any index. Clones and intersections share its conditions.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Filter(Arc<Expression>);
-
-/// Every path is complete, also inside an element condition.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-enum Expression {
-    Condition {
-        path: String,
-        condition: Condition,
-    },
-    /// One object at `path` satisfies `inner`.
-    Elements {
-        path: String,
-        inner: Box<Expression>,
-    },
-    Not(Box<Expression>),
-    And(Vec<Arc<Expression>>),
-    Or(Vec<Arc<Expression>>),
-    /// Its only operand reads stored prices, whatever price lists apply.
-    Stored(Vec<Arc<Expression>>),
-}
 
 impl Filter {
     /// Parses an expression. Returns `None` if it is blank. Syntax errors have `error_code`.
@@ -101,6 +88,19 @@ impl Filter {
     /// Returns the filter that matches what both `self` and `other` match.
     pub fn intersect_with(self, other: Self) -> Self {
         Self(Expression::And(vec![self.0, other.0]).into())
+    }
+
+    /// Returns the `other` of the call of [`Self::intersect_with`] that made this filter.
+    pub fn get_second_operand(&self) -> Self {
+        let Expression::And(operands) = &*self.0 else { panic!("the filter is no intersection") };
+        Self(operands[1].clone())
+    }
+
+    /// Matches the documents in which a string or number at `path` has exactly this `spelling`. It
+    /// cannot be serialized.
+    pub fn from_spelling(path: &str, spelling: &str) -> Self {
+        let condition = Condition::from_spelling(spelling);
+        Self(Expression::Condition { path: path.to_owned(), condition }.into())
     }
 
     /// Returns the filter that reads stored prices where price lists apply.
@@ -207,6 +207,30 @@ impl Filter {
         }
     }
 
+    /// Like [`Self::open_field`], for the range whose bounds have the paths `bounds`.
+    pub fn open_range<'a>(
+        filter: Option<&Self>,
+        segment: &'a SegmentView,
+        bounds: &[String; 2],
+    ) -> RangeField<'a> {
+        let array = get_top_level_name(&bounds[0]);
+        RangeField::new(segment, bounds, filter.and_then(|it| it.select_elements(segment, array)))
+    }
+
+    /// Whether the filter has an element condition on the top-level `array` that is not negated.
+    pub fn selects_elements(&self, array: &str) -> bool {
+        self.0.list_selecting_conditions().iter().any(|(_, path, _)| *path == array)
+    }
+
+    /// Returns the elements that satisfy one of those conditions, if there are any.
+    pub fn select_elements<'a>(
+        &self,
+        segment: &'a SegmentView,
+        array: &str,
+    ) -> Option<ElementSelection<'a>> {
+        Binder::new(segment, None).select_elements(&self.0, |path| path == array)
+    }
+
     /// Returns the live matching documents of each segment of `index`.
     pub fn evaluate(&self, index: &IndexView) -> Vec<Bitmap> {
         index.segments().iter().map(|segment| self.bind_segment(segment).evaluate()).collect()
@@ -250,162 +274,6 @@ fn parse_json(
                 json.to_string()
             );
             Err(ApiError::new(error_code, message))
-        }
-    }
-}
-
-impl Expression {
-    /// Returns the path and the condition of a range that compares only numbers.
-    fn as_interval(&self) -> Option<(&str, &Condition)> {
-        let Self::Condition { path, condition } = self else { return None };
-        condition.is_interval().then_some((path, condition))
-    }
-
-    /// Returns the path of a condition, or of the first one of a conjunction.
-    fn find_first_path(&self) -> Option<&str> {
-        match self {
-            Self::Condition { path, .. } => Some(path),
-            Self::And(operands) => operands.first()?.find_first_path(),
-            _ => None,
-        }
-    }
-
-    /// Also nests adjacent intervals on one attribute, such as the two bounds of a range slider, in
-    /// a conjunction of their own.
-    fn join_with_and(operands: Vec<Self>) -> Self {
-        let mut joined = Vec::<Self>::with_capacity(operands.len());
-        for operand in operands {
-            let get_path = |it: &Self| it.as_interval().map(|(path, _)| path.to_owned());
-            let previous = joined
-                .pop_if(|last| get_path(last).is_some() && get_path(last) == get_path(&operand));
-            joined.push(match previous {
-                Some(previous) => Self::And(vec![previous.into(), operand.into()]),
-                None => operand,
-            });
-        }
-        if joined.len() == 1 {
-            joined.remove(0)
-        } else {
-            Self::And(joined.into_iter().map(Arc::new).collect())
-        }
-    }
-
-    /// Also merges the equalities on one attribute into one `IN` list, and its `CONTAINS`
-    /// conditions into one scan.
-    fn join_with_or(operands: Vec<Self>) -> Self {
-        if let [_] = operands[..] {
-            return Self::join_with_and(operands);
-        }
-        let (mut merged, mut positions) = (Vec::new(), foldhash::HashMap::default());
-        for operand in operands {
-            let mut position = merged.len();
-            if let Self::Condition {
-                path,
-                condition: it @ (Condition::In(_) | Condition::Contains(_)),
-            } = &operand
-            {
-                position = *positions
-                    .entry((path.clone(), std::mem::discriminant(it)))
-                    .or_insert(position);
-            }
-            match (merged.get_mut(position), operand) {
-                (
-                    Some(Self::Condition { condition, .. }),
-                    Self::Condition { condition: other, .. },
-                ) => condition.add_alternatives(other),
-                (_, operand) => merged.push(operand),
-            }
-        }
-        if merged.len() == 1 {
-            merged.remove(0)
-        } else {
-            Self::Or(merged.into_iter().map(Arc::new).collect())
-        }
-    }
-
-    /// Returns whether an object without attributes satisfies this expression.
-    fn collect_negative_element_paths<'a>(&'a self, paths: &mut Vec<&'a str>) -> bool {
-        let mut count_matches = |operands: &'a [Arc<Self>]| {
-            operands.iter().filter(|it| it.collect_negative_element_paths(paths)).count()
-        };
-        match self {
-            Self::Condition { .. } => false,
-            Self::And(operands) | Self::Stored(operands) => {
-                count_matches(operands) == operands.len()
-            }
-            Self::Or(operands) => count_matches(operands) > 0,
-            Self::Not(operand) => !operand.collect_negative_element_paths(paths),
-            Self::Elements { path, inner } => {
-                if inner.collect_negative_element_paths(paths) {
-                    paths.push(path);
-                }
-                false
-            }
-        }
-    }
-
-    fn reads_elements(&self) -> bool {
-        match self {
-            Self::Elements { .. } => true,
-            Self::Condition { .. } => false,
-            Self::Not(operand) => operand.reads_elements(),
-            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
-                operands.iter().any(|operand| operand.reads_elements())
-            }
-        }
-    }
-
-    fn map_conditions(&self, map: &impl Fn(&Condition) -> Condition) -> Self {
-        let map_operands = |operands: &[Arc<Self>]| {
-            operands.iter().map(|operand| operand.map_conditions(map).into()).collect()
-        };
-        match self {
-            Self::Condition { path, condition } => {
-                Self::Condition { path: path.clone(), condition: map(condition) }
-            }
-            Self::Elements { path, inner } => {
-                Self::Elements { path: path.clone(), inner: inner.map_conditions(map).into() }
-            }
-            Self::Not(operand) => Self::Not(operand.map_conditions(map).into()),
-            Self::And(operands) => Self::And(map_operands(operands)),
-            Self::Or(operands) => Self::Or(map_operands(operands)),
-            Self::Stored(operands) => Self::Stored(map_operands(operands)),
-        }
-    }
-
-    fn matches_empty_object(&self) -> bool {
-        self.collect_negative_element_paths(&mut Vec::new())
-    }
-
-    fn has_element_condition(&self) -> bool {
-        match self {
-            Self::Elements { .. } => true,
-            Self::Condition { .. } | Self::Not(_) => false,
-            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
-                operands.iter().any(|operand| operand.has_element_condition())
-            }
-        }
-    }
-
-    fn visit_paths(&self, visit: &mut impl FnMut(&str)) {
-        let _ = self.visit_conditions(&mut |path, _| {
-            visit(path);
-            Ok(())
-        });
-    }
-
-    fn visit_conditions(
-        &self,
-        visit: &mut impl FnMut(&str, &Condition) -> Result<(), ApiError>,
-    ) -> Result<(), ApiError> {
-        match self {
-            Self::Condition { path, condition } => visit(path, condition),
-            Self::Not(operand) | Self::Elements { inner: operand, .. } => {
-                operand.visit_conditions(visit)
-            }
-            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
-                operands.iter().try_for_each(|operand| operand.visit_conditions(visit))
-            }
         }
     }
 }

@@ -9,6 +9,7 @@ use croaring::Bitmap;
 use lockstep_codec::row_kernels::visit_set_bits;
 use lockstep_types::WorkContext;
 
+use super::range::RangeTest;
 use super::{Condition, Expression};
 use crate::columns::rows::{LaneTest, RowBlock};
 use crate::columns::{
@@ -26,6 +27,7 @@ pub(super) enum Operation<'a> {
     Leaf(Box<Leaf<'a>>),
     /// Its matches differ between searches, so nothing that is cached may depend on them.
     Price(Box<PriceCondition<'a>>),
+    Range(Box<RangeTest<'a>>),
     Not(Box<Node<'a>>),
     /// Operands are in ascending order of selectivity. There is at least one.
     And(Vec<Node<'a>>),
@@ -92,6 +94,7 @@ impl<'a> Node<'a> {
         let selectivity = match &operation {
             Operation::Leaf(leaf) => leaf.field.estimate_selectivity(&leaf.codes),
             Operation::Price(condition) => condition.estimate_selectivity(),
+            Operation::Range(_) => RangeTest::SELECTIVITY,
             Operation::Not(operand) => 1.0 - operand.selectivity,
             Operation::And(operands) => operands.iter().map(|it| it.selectivity).product(),
             Operation::Or(operands) => {
@@ -118,7 +121,7 @@ impl<'a> Node<'a> {
     pub fn has_leaf(&self, predicate: &impl Fn(&Leaf<'a>) -> bool) -> bool {
         match &self.operation {
             Operation::Leaf(leaf) => predicate(leaf),
-            Operation::Price(_) => false,
+            Operation::Price(_) | Operation::Range(_) => false,
             Operation::Not(operand) => operand.has_leaf(predicate),
             Operation::And(operands) | Operation::Or(operands) => {
                 operands.iter().any(|operand| operand.has_leaf(predicate))
@@ -129,7 +132,7 @@ impl<'a> Node<'a> {
     /// Whether the matches depend on the search's price lists.
     pub fn reads_prices(&self) -> bool {
         match &self.operation {
-            Operation::Leaf(_) => false,
+            Operation::Leaf(_) | Operation::Range(_) => false,
             Operation::Price(_) => true,
             Operation::Not(operand) => operand.reads_prices(),
             Operation::And(operands) | Operation::Or(operands) => {
@@ -166,6 +169,7 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) if leaf.is_canceled() => Bitmap::new(),
             Operation::Leaf(leaf) => leaf.field.select_documents(&leaf.codes, universe),
             Operation::Price(condition) => condition.select_documents(universe),
+            Operation::Range(test) => filter_bitmap(universe, |batch| test.retain_matches(batch)),
             Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
             Operation::And(operands) => Self::select_conjunction(operands.iter(), universe),
             Operation::Or(operands) => {
@@ -188,15 +192,15 @@ impl<'a> Node<'a> {
         Self: 'b,
     {
         let (mut documents, mut tested) = (Cow::Borrowed(universe), Vec::<&Self>::new());
-        let (mut tested_selectivity, mut priced) = (1.0, Vec::new());
+        let (mut tested_selectivity, mut computed) = (1.0, Vec::new());
         for operand in operands {
             let selected = match &operand.operation {
                 Operation::Leaf(leaf) if !documents.is_empty() && !leaf.is_canceled() => {
                     let test_count = documents.cardinality() as f64 * tested_selectivity;
                     leaf.field.select_from_postings(&leaf.codes, &documents, test_count as usize)
                 }
-                Operation::Price(_) => {
-                    priced.push(operand);
+                Operation::Price(_) | Operation::Range(_) => {
+                    computed.push(operand);
                     continue;
                 }
                 _ => Some(operand.select_documents(&documents)),
@@ -209,7 +213,7 @@ impl<'a> Node<'a> {
                 }
             }
         }
-        for operand in priced {
+        for operand in computed {
             documents = Cow::Owned(operand.select_documents(&documents));
         }
         if tested.is_empty() {
@@ -228,6 +232,7 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) if leaf.is_canceled() => 0,
             Operation::Leaf(leaf) => leaf.field.retain_matches(&leaf.codes, ordinals),
             Operation::Price(condition) => condition.retain_matches(ordinals),
+            Operation::Range(test) => test.retain_matches(ordinals),
             Operation::Not(operand) => {
                 retain_complement(ordinals, |batch| operand.retain_matches(batch))
             }
@@ -252,6 +257,7 @@ impl<'a> Node<'a> {
         let alternatives = match &self.operation {
             Operation::Leaf(leaf) => return leaf.retain_rows(block, mask),
             Operation::Price(condition) => return condition.retain_rows(block, mask),
+            Operation::Range(test) => return test.retain_rows(block, mask),
             Operation::And(operands) => {
                 return operands.iter().for_each(|it| it.retain_rows(block, mask));
             }

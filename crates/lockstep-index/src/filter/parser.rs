@@ -1,6 +1,7 @@
 //! A recursive descent parser for filter expressions.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
 
 use lockstep_types::{ApiError, ErrorCode};
 
@@ -113,7 +114,7 @@ impl<'a> Parser<'a> {
         if depth > MAX_FILTER_DEPTH {
             Err(self.create_error(&format!("the nesting depth exceeds {MAX_FILTER_DEPTH}")))
         } else if self.accept_syntax("NOT")? {
-            Ok(Expression::Not(Box::new(self.parse_operand(depth + 1)?)))
+            Ok(Expression::Not(Arc::new(self.parse_operand(depth + 1)?)))
         } else if self.accept_syntax("(")? {
             let expression = self.parse_disjunction(depth + 1)?;
             self.expect_syntax(")")?;
@@ -156,7 +157,7 @@ impl<'a> Parser<'a> {
         };
         let condition = condition.ok_or_else(|| self.create_error(expected))?;
         let expression = Expression::Condition { path, condition };
-        Ok(if is_negated { Expression::Not(Box::new(expression)) } else { expression })
+        Ok(if is_negated { Expression::Not(Arc::new(expression)) } else { expression })
     }
 
     /// `prefix` is the text before the lookahead `{`.
@@ -175,7 +176,7 @@ impl<'a> Parser<'a> {
         }
         self.take_token()?;
         let outer_prefix = std::mem::replace(&mut self.prefix, prefix);
-        let inner = Box::new(self.parse_disjunction(depth + 1)?);
+        let inner = Arc::new(self.parse_disjunction(depth + 1)?);
         self.prefix = outer_prefix;
         self.expect_syntax("}")?;
         Ok(Expression::Elements { path, inner })

@@ -19,6 +19,8 @@ pub(crate) struct Schema {
     pub section: Arc<Section>,
     /// The hash of the canonical encoding of the settings, and of `label`.
     pub hash: blake3::Hash,
+    /// The dotted paths of the ranges of `elementAttributes`.
+    pub range_paths: Vec<String>,
     has_scalar_terms: bool,
 }
 
@@ -45,6 +47,9 @@ impl Schema {
         let tokenizer = Tokenizer::new(&TokenizerOptions::from(&settings));
         let synonyms = SynonymMap::new(&tokenizer, &settings.synonyms);
         Arc::new(Self {
+            range_paths: (settings.element_attributes.iter())
+                .flat_map(|(array, it)| it.ranges.keys().map(move |name| format!("{array}.{name}")))
+                .collect(),
             has_scalar_terms: ScalarRules::new(&settings, "").is_some(),
             hash: blake3::Hasher::new()
                 .update(&label.0.to_le_bytes())

@@ -1,6 +1,7 @@
 //! Index settings. The serde representation is the JSON of the settings routes.
 
 mod attributes;
+mod element_attributes;
 mod locale;
 mod patch;
 mod price_list_format;
@@ -9,6 +10,7 @@ mod ranking_rule;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use attributes::*;
+pub use element_attributes::{ElementAttribute, validate_array_names};
 pub use locale::{Locale, LocalizedRule};
 pub use patch::{SETTING_NAMES, SettingsPatch};
 pub use price_list_format::PriceListFormat;
@@ -56,6 +58,9 @@ pub struct Settings {
     /// The uid of the index whose lists apply to the searches of this one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub price_list_index: Option<String>,
+    /// By name, the top-level arrays whose conditions in a filter hold for one element.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub element_attributes: BTreeMap<String, ElementAttribute>,
 }
 
 impl Default for Settings {
@@ -85,6 +90,7 @@ impl Default for Settings {
             version_attribute: None,
             price_list_format: None,
             price_list_index: None,
+            element_attributes: BTreeMap::new(),
         }
     }
 }
@@ -118,6 +124,7 @@ impl Settings {
     pub fn get_setting(&self, name: &str) -> Value {
         match name {
             "partNumberAttributes" => serde_json::json!(self.part_number_attributes),
+            "elementAttributes" => serde_json::json!(self.element_attributes),
             "foreignKeys" => serde_json::json!([]),
             "chat" => serde_json::json!({}),
             _ => self.to_json()[name].take(),

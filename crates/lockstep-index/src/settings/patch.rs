@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use lockstep_types::{ApiError, ErrorCode, is_valid_index_uid};
 use serde_json::{Map, Value, json};
 
+use super::element_attributes::validate_element_attributes;
 use super::{FacetOrder, MinWordSizeForTypos, PriceListFormat, RankingRule, Settings};
 use crate::limits::{MAX_ATTRIBUTE_LIST_LENGTH, MAX_SETTINGS_BYTES, MAX_WILDCARD_PATTERN_COUNT};
 use crate::payload::parse_json_payload;
@@ -51,11 +52,16 @@ define_settings! {
     "versionAttribute" => InvalidSettingsVersionAttribute,
     "priceListFormat" => InvalidSettingsPriceListFormat,
     "priceListIndex" => InvalidSettingsPriceListIndex,
+    "elementAttributes" => InvalidSettingsElementAttributes,
 }
 
 /// The settings that version 1 lacks, each with the cluster version that introduced it.
-const ADDED_SETTINGS: &[(&str, u32)] =
-    &[("versionAttribute", 2), ("priceListFormat", 4), ("priceListIndex", 4)];
+const ADDED_SETTINGS: &[(&str, u32)] = &[
+    ("versionAttribute", 2),
+    ("priceListFormat", 4),
+    ("priceListIndex", 4),
+    ("elementAttributes", 4),
+];
 
 /// Objects whose fields are patched one by one. Every other value is replaced as a whole.
 const MERGED_OBJECT_NAMES: [&str; 5] =
@@ -247,7 +253,10 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     let word_sizes = &value["minWordSizeForTypos"];
     // serde would read an array as the fields of a struct, in order.
     let is_object = MERGED_OBJECT_NAMES.contains(&name) || name == "priceListFormat";
-    if is_object && (value.is_array() || word_sizes.is_array()) {
+    let declarations = value.as_object().filter(|_| name == "elementAttributes");
+    if is_object && (value.is_array() || word_sizes.is_array())
+        || declarations.is_some_and(|it| it.values().any(Value::is_array))
+    {
         return reject("expected an object, but found an array");
     }
 
@@ -267,6 +276,9 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
         return reject("expected the name of one attribute");
     }
     if let Some(Err(cause)) = settings.price_list_format.as_ref().map(PriceListFormat::validate) {
+        return reject(&cause);
+    }
+    if let Err(cause) = validate_element_attributes(&settings.element_attributes) {
         return reject(&cause);
     }
     if settings.price_list_index.as_ref().is_some_and(|uid| !is_valid_index_uid(uid)) {

@@ -10,6 +10,7 @@ mod projection;
 mod text_match;
 
 use lockstep_index::IndexView;
+use lockstep_index::columns::ElementWriter;
 use lockstep_types::{ApiError, WorkContext};
 
 use self::formatter::{Formatter, PositionCollector};
@@ -34,6 +35,8 @@ pub(crate) struct HitWriter<'a> {
     attribute_writer: AttributeWriter<'a>,
     formatter: Option<Projector<Formatter<'a>>>,
     position_collector: Option<Projector<PositionCollector<'a>>>,
+    /// Each with the buffer of its result.
+    element_writers: Vec<(ElementWriter<'a>, String)>,
     document_buffer: Vec<u8>,
     work: &'a WorkContext,
 }
@@ -65,6 +68,9 @@ impl<'a> HitWriter<'a> {
                     size_bytes: 0,
                 })
             }),
+            element_writers: (options.element_filters.iter())
+                .map(|(array, filter)| (ElementWriter::new(index, array, filter), String::new()))
+                .collect(),
             document_buffer: Vec::new(),
             work,
         }
@@ -72,8 +78,14 @@ impl<'a> HitWriter<'a> {
 
     /// Appends `hit` to an array.
     pub fn write_hit(&mut self, hit: &RankedHit, output: &mut Vec<u8>) -> Result<(), ApiError> {
-        let document = self.index.segments()[hit.segment]
+        let mut document = self.index.segments()[hit.segment]
             .read_priced_document(hit.ordinal, &mut self.document_buffer);
+        for (writer, buffer) in &mut self.element_writers {
+            self.work.charge_units(document.len() as u64 * TRAVERSED_BYTE_UNITS)?;
+            buffer.clear();
+            writer.write_document((hit.segment, hit.ordinal), document, buffer);
+            document = buffer;
+        }
         let traversal_count =
             u64::from(self.formatter.is_some()) + u64::from(self.position_collector.is_some());
         let byte_units = READ_BYTE_UNITS + traversal_count * TRAVERSED_BYTE_UNITS;

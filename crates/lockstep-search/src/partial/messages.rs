@@ -9,11 +9,12 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
+use crate::elements::Probe;
 use crate::executor::SearchSummary;
 use crate::facets::FacetRequest;
 use crate::ranking::{Assumption, DecisionKey, RankedHit, RuleScore};
 use crate::read_request::ReadRequest;
-use crate::request::{FetchRequest, SearchRequest};
+use crate::request::{FetchRequest, Restrictions, SearchRequest};
 
 pub(super) fn encode_message(message: &impl Serialize) -> Vec<u8> {
     encode_with_capacity(message, 256)
@@ -104,6 +105,8 @@ pub(super) enum Question<'a> {
     Facets(FacetsQuestion<'a>),
     /// For each pair of `values`, the documents that count for both in the only facet of `facets`.
     Overlaps { facets: FacetsQuestion<'a>, values: Vec<[ColumnValue<'a>; 2]> },
+    /// A [`crate::elements::Finding`] for each of `probes`.
+    Probes { index_uid: &'a str, restrictions: Box<Restrictions>, probes: Vec<Probe> },
     /// Those of `ids` that the shard has.
     ExistingIds { index_uid: &'a str, ids: Vec<&'a str> },
     /// [`PartialListing`], with the documents at the positions `window` of the shard's listing.

@@ -6,6 +6,7 @@
 
 mod alternatives;
 mod codes;
+mod literals;
 mod parser;
 #[cfg(test)]
 mod tests;

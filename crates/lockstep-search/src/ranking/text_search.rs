@@ -108,7 +108,8 @@ impl<'a> TextSearch<'a> {
             decider,
             work,
         ));
-        let ignores_title_lengths = has_text && may_exclude_title(index, excluded);
+        let ignores_title_lengths =
+            has_text && may_exclude_title(index, request.restrictions.get_unsearched());
         let create_set = |view| {
             let mut set = SourceSet::new(view, Arc::default(), nested_scalars.clone());
             if has_text {
@@ -334,7 +335,7 @@ fn select_roles(
     view: &SegmentView,
     request: &TextRequest<'_>,
 ) -> Arc<[AttributeRole]> {
-    let (roles, excluded) = (index.get_text_roles(view), &request.restrictions.excluded);
+    let (roles, excluded) = (index.get_text_roles(view), request.restrictions.get_unsearched());
     if request.attributes_to_search_on.is_none() && excluded.is_empty() {
         return roles;
     }
@@ -374,11 +375,10 @@ fn select_data_key_roles(
 /// A field that stands for many keys is searched if any of them is requested, unless any is excluded.
 /// `may_select` tells whether a pattern requests keys of a parent.
 fn is_searched(name: &str, request: &TextRequest<'_>, may_select: fn(&str, &str) -> bool) -> bool {
-    let (excluded, parent) = (&request.restrictions.excluded, name.strip_suffix(ANY_KEY_SUFFIX));
+    let parent = name.strip_suffix(ANY_KEY_SUFFIX);
     let is_selected = |pattern: &String| {
         selects_path(pattern, name) || parent.is_some_and(|parent| may_select(pattern, parent))
     };
     request.attributes_to_search_on.is_none_or(|patterns| patterns.iter().any(is_selected))
-        && !excluded.contains(name)
-        && !parent.is_some_and(|parent| excluded.may_contain_nested(parent))
+        && !request.restrictions.get_unsearched().contains_field(name)
 }

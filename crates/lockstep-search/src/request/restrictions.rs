@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use lockstep_index::analysis::ANY_KEY_SUFFIX;
 use lockstep_index::filter::Filter;
-use lockstep_index::{Settings, matches_attribute_pattern};
+use lockstep_index::{Settings, get_top_level_name, matches_attribute_pattern};
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -11,14 +12,20 @@ use serde_json::Value;
 use super::PriceAccess;
 use super::values::SortCriterion;
 
-/// No answer may depend on a document outside `filter`, or on the value of an excluded attribute.
-/// The default is unrestricted.
+/// No answer may depend on a document outside `filter`, on the value of an excluded attribute, or on a
+/// hidden element. The default is unrestricted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restrictions {
     /// The tenant's filter alone. The `filter` of a restricted request includes it.
     pub(crate) filter: Option<Filter>,
     pub(crate) excluded: ExcludedAttributes,
+    /// How many lists of `excluded` are the key's, which `filter` must not read.
+    key_list_count: usize,
     pub(crate) prices: PriceAccess,
+    /// The arrays in which only the elements that `filter` selects are visible.
+    pub(crate) hidden_arrays: Vec<String>,
+    /// `excluded` and `hidden_arrays`, if there are any of the latter.
+    unsearched: Option<ExcludedAttributes>,
 }
 
 impl Restrictions {
@@ -37,12 +44,38 @@ impl Restrictions {
         let filter = Filter::from_json(filter, code)?;
         // The holder of a key can sign a token with any filter.
         filter.iter().try_for_each(|filter| excluded.check_filter(filter, code))?;
-        Ok(Self { filter, excluded, ..Self::default() })
+        Ok(Self { filter, key_list_count: excluded.0.len(), excluded, ..Self::default() })
     }
 
     /// Adds the token's own `excludeAttributes`, which its filter may name.
     pub fn exclude_attributes(&mut self, patterns: Arc<[String]>) {
+        self.unsearched.iter_mut().for_each(|it| it.add_patterns(patterns.clone()));
         self.excluded.add_patterns(patterns);
+    }
+
+    /// Adds one of the token's `matchedElements`. The text index does not tell elements apart, so the
+    /// text of a query matches none of them.
+    pub fn hide_elements(&mut self, array: &str) {
+        if !self.hides_elements(array) {
+            self.hidden_arrays.push(array.to_owned());
+            let unsearched = self.unsearched.get_or_insert_with(|| self.excluded.clone());
+            unsearched.add_patterns([array.to_owned()].into());
+        }
+    }
+
+    /// Whether `path` is or lies in an array with hidden elements.
+    pub(crate) fn hides_elements(&self, path: &str) -> bool {
+        self.hidden_arrays.iter().any(|array| array == get_top_level_name(path))
+    }
+
+    /// Returns the attributes whose text must not affect an answer.
+    #[inline]
+    pub(crate) fn get_unsearched(&self) -> &ExcludedAttributes {
+        self.unsearched.as_ref().unwrap_or(&self.excluded)
+    }
+
+    pub(crate) fn get_key_exclusions(&self) -> ExcludedAttributes {
+        ExcludedAttributes(self.excluded.0[..self.key_list_count].to_vec())
     }
 
     /// Sets the lists that apply, and those that a request may name. The tenant's filter keeps
@@ -67,7 +100,7 @@ impl Restrictions {
 
 /// The `excludeAttributes` of a key and of its tenant token. An attribute is excluded if either
 /// list excludes it, so a token cannot widen its key.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub struct ExcludedAttributes(Vec<Arc<[String]>>);
 
 impl ExcludedAttributes {
@@ -108,6 +141,12 @@ impl ExcludedAttributes {
     #[inline]
     pub fn contains(&self, path: &str) -> bool {
         self.0.iter().any(|patterns| is_excluded_by(patterns, path))
+    }
+
+    /// Like [`Self::contains`] for a field of the text index, which may stand for many keys.
+    pub(crate) fn contains_field(&self, name: &str) -> bool {
+        self.contains(name)
+            || name.strip_suffix(ANY_KEY_SUFFIX).is_some_and(|it| self.may_contain_nested(it))
     }
 
     /// Whether an attribute nested in `path` could be excluded, whatever the documents hold.

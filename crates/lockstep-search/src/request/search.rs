@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use lockstep_index::FacetOrder;
-use lockstep_index::Locale;
+use itertools::Itertools;
 use lockstep_index::columns::Number;
 use lockstep_index::filter::Filter;
+use lockstep_index::{FacetOrder, Locale, validate_array_names};
 use lockstep_parameters::{Fields, Parameters, Rejection, parse_body, parse_query};
 use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
@@ -28,6 +28,8 @@ pub struct SearchRequest {
     pub(crate) pagination: Pagination,
     /// Includes `restrictions.filter`.
     pub(crate) filter: Option<Filter>,
+    /// Whether `filter` is the intersection of `restrictions.filter` and the parameter.
+    has_two_filters: bool,
     pub(crate) restrictions: Restrictions,
     /// The parameter alone. `restrictions` has the lists of the key and the token.
     pub(crate) price_lists: PriceLists,
@@ -42,6 +44,10 @@ pub struct SearchRequest {
     pub(crate) attributes_to_search_on: Option<Vec<String>>,
     pub(crate) locales: Vec<Locale>,
     pub(crate) score_threshold: Option<f64>,
+    pub(crate) matched_elements: Vec<String>,
+    pub(crate) interprets_query: Option<bool>,
+    /// If a condition has replaced words of `query`, the whole `q` and that condition.
+    pub(crate) interpreted: Option<(String, String)>,
     pub(crate) hit_options: HitOptions,
 }
 
@@ -62,6 +68,8 @@ pub enum MatchingStrategy {
 pub(crate) struct HitOptions {
     /// Hidden like the attributes that are not displayed.
     pub excluded: ExcludedAttributes,
+    /// Top-level arrays, each with the filter that selects the elements that a hit has.
+    pub element_filters: Vec<(String, Filter)>,
     pub attributes_to_retrieve: Option<Vec<String>>,
     pub attributes_to_highlight: Option<Vec<String>>,
     pub attributes_to_crop: Option<Vec<String>>,
@@ -110,6 +118,14 @@ impl SearchRequest {
             && self.locales == other.locales
     }
 
+    /// Returns the parameter `filter` of a request that is not yet resolved.
+    pub(crate) fn get_own_filter(&self) -> Option<Filter> {
+        match self.has_two_filters {
+            true => self.filter.as_ref().map(Filter::get_second_operand),
+            false => self.filter.clone().filter(|_| self.restrictions.filter.is_none()),
+        }
+    }
+
     /// Whether the answer may depend on a price index.
     pub fn has_price_lists(&self) -> bool {
         !self.price_lists.is_empty() || self.restrictions.prices.has_lists()
@@ -129,6 +145,7 @@ impl SearchRequest {
         self.distinct
             .iter()
             .try_for_each(|path| excluded.check_path(path, InvalidSearchDistinct))?;
+        self.has_two_filters = self.filter.is_some() && restrictions.filter.is_some();
         self.filter = restrictions.restrict_filter(self.filter.take(), InvalidSearchFilter)?;
         self.hit_options.excluded = excluded.clone();
         self.restrictions = restrictions;
@@ -160,6 +177,10 @@ impl Parameters for SearchRequest {
             .describe("From 0 to 1.");
         fields.add_with("priceLists", &mut self.price_lists, InvalidSearchPriceLists, |lists: Option<_>| Ok(lists.unwrap_or_default()))
             .describe("The lists of `priceListIndex` whose prices replace the stored ones. The first with a matching row decides.");
+        fields.add_with("matchedElements", &mut self.matched_elements, InvalidSearchMatchedElements, check_arrays)
+            .describe("Top-level arrays of which a hit has only the elements that satisfy the conditions on them.");
+        fields.add("interpretQuery", &mut self.interprets_query, InvalidSearchInterpretQuery)
+            .describe("With `false`, no word of `q` is read as a value of `elementAttributes`.");
         self.hit_options.declare_fields(fields);
         self.freshness.declare_fields(fields);
         fields.add_unsupported(&[
@@ -209,6 +230,12 @@ fn check_query(query: Option<String>) -> Result<String, Rejection> {
 
 fn check_tag(tag: String) -> Result<Option<String>, Rejection> {
     check_size(tag, MAX_TAG_BYTES).map(Some)
+}
+
+fn check_arrays(names: Option<Vec<String>>) -> Result<Vec<String>, Rejection> {
+    let names = names.unwrap_or_default();
+    validate_array_names(&names)?;
+    Ok(names.into_iter().unique().collect())
 }
 
 fn parse_locales(codes: Option<Vec<String>>) -> Result<Vec<Locale>, Rejection> {

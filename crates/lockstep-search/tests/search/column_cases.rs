@@ -316,7 +316,7 @@ fn a_multi_search_and_a_deletion_have_one_budget_each() {
 #[test]
 fn a_canceled_filter_leaves_no_partial_result_in_a_cache() {
     let engine = index_values((0..5000).map(|id| json!([{"size": id % 50}])).collect());
-    let text = "value.{size = 7}";
+    let text = "value.{size = 7 AND size > 0}";
     let filter =
         lockstep_index::filter::Filter::parse(text, ErrorCode::BadRequest).unwrap().unwrap();
     let (version, work) = (engine.get_version(), WorkContext::default());

@@ -35,4 +35,7 @@ mod text_model;
 mod text_model_words;
 mod text_properties;
 mod token_rules;
+mod vehicle_cases;
+mod vehicle_model;
+mod vehicle_properties;
 mod work_budget;

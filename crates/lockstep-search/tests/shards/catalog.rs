@@ -44,7 +44,10 @@ pub const WORDS: [&str; 32] = [
 ];
 pub const BRANDS: [&str; 8] =
     ["Bosch", "Denso", "bosch", "Mann", "BOSCH", "Škoda", "Brembo", "Boschert"];
-pub const FILTERABLE: [&str; 12] = [
+/// Some are also words of titles, and a partition often lacks the last ones.
+pub const MAKES: [&str; 4] = ["Honda", "Ford", "FORD", "Rear"];
+pub const MODELS: [&str; 7] = ["Civic", "Spark", "F-150", "Kit", "Ford", "2012", "Grand Prix"];
+pub const FILTERABLE: [&str; 14] = [
     "brand",
     "category",
     "price",
@@ -55,6 +58,8 @@ pub const FILTERABLE: [&str; 12] = [
     "date",
     "offers.shop",
     "offers.price",
+    "fits.model",
+    "fits.year",
     "stock.10001",
     "rare",
 ];
@@ -121,6 +126,13 @@ fn generate_tag(random: &mut Random) -> Value {
     choose_value(random, tags)
 }
 
+fn generate_fit(random: &mut Random) -> Value {
+    let (make, model) = (sample_skewed(random, &MAKES), sample_skewed(random, &MODELS));
+    let first = 2010 + random.sample_zipf(12);
+    let last = (!random.sample_percent(5)).then(|| first + random.sample_below(4) - 1);
+    json!({"make": make, "model": model, "from": first, "to": last})
+}
+
 fn generate_document(random: &mut Random, id: &str, group_count: u64) -> Value {
     let generate_offer = |random: &mut Random| json!({"shop": random.sample_below(4), "price": random.sample_below(30), "sku": 4710 + random.sample_zipf(9)});
     let dates = json!([
@@ -143,6 +155,7 @@ fn generate_document(random: &mut Random, id: &str, group_count: u64) -> Value {
         "shop": random.sample_zipf(4),
         "date": choose_value(random, dates),
         "offers": sample_list(random, 3, generate_offer),
+        "fits": sample_list(random, 2, generate_fit),
         "stock": {(10001 + random.sample_below(3)).to_string(): choose_value(random, json!([2, 4711, "low", "brake"]))},
     });
     let members = document.as_object_mut().unwrap();
@@ -164,6 +177,10 @@ fn generate_settings(random: &mut Random) -> Value {
         ("distinctAttribute", json!(random.choose_item(&["family", "groups", "sku"]))),
         ("stopWords", json!(["a", "in", "the"])),
         ("partNumberAttributes", json!(["sku"])),
+        (
+            "elementAttributes",
+            json!({"fits": {"queryFields": ["make", "model"], "ranges": {"year": ["from", "to"]}}, "offers": {}}),
+        ),
         ("synonyms", json!({"disc": ["wheel"], "spark plug": ["sensor"]})),
         ("searchableAttributes", json!(["name", "category", "sku", "description", "brand"])),
         ("displayedAttributes", json!(["id", "name", "brand", "offers", "tags", "extra", "rare"])),
@@ -177,7 +194,7 @@ fn generate_settings(random: &mut Random) -> Value {
         ),
     ];
     let mut settings = json!({
-        "filterableAttributes": Vec::from_iter(FILTERABLE.into_iter().chain(["offers", "extra"])),
+        "filterableAttributes": Vec::from_iter(FILTERABLE.into_iter().chain(["offers", "extra", "fits"])),
         "sortableAttributes": SORTABLE,
     });
     for (name, value) in optional {

@@ -78,15 +78,16 @@ impl Cluster {
     }
 }
 
-/// `read` has a `route` and a `body`, and may have an `index`, an `id`, the filter of a `tenant` and
-/// `excluded` attributes.
+/// `read` has a `route` and a `body`, and may have an `index`, an `id`, the filter of a `tenant`,
+/// `excluded` attributes and an array with `hidden` elements.
 pub fn parse_read(read: &Value) -> Result<ReadRequest, ApiError> {
     let get_text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let (index_uid, body) = (get_text(&read["index"]), read["body"].to_string().into_bytes());
     let mut excluded = ExcludedAttributes::default();
     excluded
         .add_patterns(read["excluded"].as_array().into_iter().flatten().map(get_text).collect());
-    let restrictions = Restrictions::new(read.get("tenant"), excluded.clone())?;
+    let mut restrictions = Restrictions::new(read.get("tenant"), excluded.clone())?;
+    read["hidden"].as_str().inspect(|array| restrictions.hide_elements(array));
     let members = read["body"].as_object().into_iter().flatten();
     let pairs = Vec::from_iter(members.map(|(name, value)| (name.clone(), get_text(value))));
     Ok(match read["route"].as_str().unwrap() {

@@ -38,12 +38,18 @@ fn generate_query_text(random: &mut Random) -> String {
         0 => generate_code(random),
         1 => format!("{} {}", random.choose_item(&["bosch", "brake"]), generate_code(random)),
         2 => sample_list(random, 9, generate_part).join(" "),
+        3 | 4 => {
+            let year = (2008 + random.sample_below(18)).to_string();
+            let (make, model) = (random.choose_item(&MAKES), random.choose_item(&MODELS));
+            let parts = [year, make.into(), model.into(), generate_part(random)];
+            Vec::from_iter(parts.into_iter().filter(|_| random.sample_percent(70))).join(" ")
+        }
         _ => sample_list(random, 3, generate_part).join(" "),
     }
 }
 
 fn generate_filter(random: &mut Random) -> String {
-    let generate_condition = |random: &mut Random| match random.sample_below(12) {
+    let generate_condition = |random: &mut Random| match random.sample_below(14) {
         0 => format!("brand = {}", random.choose_item(&BRANDS)),
         1 => format!("price < {}", random.sample_below(100)),
         2 => format!("price {} TO 90", random.sample_below(100)),
@@ -55,6 +61,8 @@ fn generate_filter(random: &mut Random) -> String {
         8 => "brand CONTAINS osch".to_owned(),
         9 => "date >= 2026-06-01".to_owned(),
         10 => format!("NOT groups = {}", random.sample_below(3)),
+        11 => format!("fits.year >= {}", 2010 + random.sample_below(9)),
+        12 => format!("fits.make = {}", random.choose_item(&MAKES)),
         _ if random.sample_percent(10) => "name = 1".to_owned(),
         _ => "category STARTS WITH b".to_owned(),
     };
@@ -114,6 +122,8 @@ fn generate_query(random: &mut Random) -> Value {
             choose_value(random, json!([["name"], ["*"], ["rare", "extra.size"]])),
         ),
         ("attributesToCrop", 5, json!(["description:3"])),
+        ("matchedElements", 10, json!(["fits", "offers"])),
+        ("interpretQuery", 5, json!(false)),
         ("showMatchesPosition", 5, json!(true)),
         ("showRankingScore", 50, json!(true)),
         ("showRankingScoreDetails", 10, json!(true)),
@@ -266,5 +276,8 @@ pub fn generate_read(random: &mut Random) -> Value {
     ];
     let mut read = json!({"route": route, "body": body});
     add_members(random, &mut read, members);
+    if random.sample_percent(5) {
+        (read["tenant"], read["hidden"]) = (json!("fits.{make != Honda}"), json!("fits"));
+    }
     read
 }

@@ -38,6 +38,7 @@ mod transport;
 mod unsupported_requests;
 mod upgrades;
 mod usage;
+mod vehicles;
 #[path = "../faults/webhook_receiver.rs"]
 mod webhook_receiver;
 mod webhooks;

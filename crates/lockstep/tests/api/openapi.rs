@@ -110,6 +110,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
         "filter": ["price > 1", ["shop = north", "shop = south"]], "distinct": "shop",
         "matchingStrategy": "all", "locales": ["eng"], "attributesToSearchOn": ["name"], "rankingScoreThreshold": 0.1,
         "showRankingScore": true, "showRankingScoreDetails": true, "priceLists": [],
+        "matchedElements": ["fits"], "interpretQuery": true,
     });
     let search = merge_objects(&[
         &query,

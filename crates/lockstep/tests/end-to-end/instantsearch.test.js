@@ -2,17 +2,11 @@
 // with their price lists.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { after, before, test } from "node:test";
 
-import { chromium } from "playwright-core";
-
 import { Cluster, MASTER_KEY, signToken, waitUntil } from "./cluster.js";
+import { expectTexts, launchBrowser, openPage } from "./storefront.js";
 
-const PAGE = `
-  <script type="importmap">{"imports": {"meilisearch": "/node_modules/meilisearch/dist/index.js"}}</script>
-  <script src="/node_modules/instantsearch.js/dist/instantsearch.production.min.js"></script>
-  <div id="sort"></div><div id="range"></div><div id="brands"></div><div id="hits"></div>`;
 const PARTS = [
   { id: "A", name: "brake pad", brand: "Altavo", price: 100 },
   { id: "B", name: "brake rotor", brand: "Brenner", price: 50 },
@@ -42,9 +36,7 @@ before(async () => {
   });
   await cluster.runTask("POST", "/indexes/prices/documents?primaryKey=id", ROWS);
   signingKey = await cluster.createKey(["search"]);
-  browser = await chromium.launch({
-    executablePath: execSync("command -v chromium", { encoding: "utf8" }).trim(),
-  });
+  browser = await launchBrowser();
 });
 
 after(async () => {
@@ -74,22 +66,11 @@ async function startSearch([url, token]) {
 }
 
 async function openShop(list) {
-  const page = await browser.newPage();
-  await page.route("**/shop", (route) => route.fulfill({ contentType: "text/html", body: PAGE }));
-  await page.route("**/node_modules/**", (route) =>
-    route.fulfill({ path: `.${new URL(route.request().url()).pathname}` }),
-  );
-  await page.goto(`${cluster.url}/shop`);
+  const page = await openPage(browser, cluster, ["sort", "range", "brands", "hits"]);
   const token = signToken(signingKey, { parts: { priceLists: [list] } });
   await page.evaluate(startSearch, [cluster.url, token]);
   return page;
 }
-
-const expectTexts = (page, selector, expected) =>
-  waitUntil(async () => {
-    const texts = await page.locator(selector).allInnerTexts();
-    assert.equal(texts.join(" ").replace(/\s+/g, " "), expected);
-  });
 
 test("sortBy and rangeInput use each shop's own prices", async () => {
   const shops = [

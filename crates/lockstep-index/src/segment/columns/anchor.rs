@@ -9,9 +9,7 @@ use std::time::Instant;
 
 use croaring::Bitmap;
 
-use super::Column;
 use super::column_cache::{AnchorKey, CountTable};
-use super::count::adjust_counts;
 use crate::SegmentView;
 use crate::segment::LiveSetId;
 
@@ -21,6 +19,20 @@ const DOCUMENTS_PER_LOGGED_ORDINAL: u64 = 2;
 /// Smaller sets are quick to count, and rarely repeat.
 const MIN_MEMBER_COUNT: u64 = 512;
 const MAX_DOCUMENTS_PER_MEMBER: u64 = 1024;
+
+/// Counts documents by the codes that they have in a segment's own columns.
+pub(super) trait CodeCounter {
+    /// Identifies the counts in the segment's cache.
+    fn get_id(&self) -> usize;
+
+    fn count_codes(&self) -> usize;
+
+    /// Returns the counts of all documents, deleted ones included, if they are stored.
+    fn count_all_documents(&self) -> Option<Vec<u32>>;
+
+    /// Adds `delta` to the count of each code of `documents`.
+    fn adjust_counts(&self, documents: &Bitmap, delta: i32, counts: &mut [u32]);
+}
 
 /// A set of ordinals that is likely to be mostly contained in the candidates.
 #[derive(Clone)]
@@ -76,9 +88,13 @@ impl Anchor {
         count
     }
 
-    /// Returns the counts of the anchor's live documents in `column`, which is one of `segment`.
-    pub(super) fn get_table(&self, segment: &SegmentView, column: &Column) -> Arc<CountTable> {
-        let (cache, key) = (&column.owner.caches.tables, (self.key, column.record.offset));
+    /// Returns the counts of the anchor's live documents. `counter` reads the columns of `segment`.
+    pub(super) fn get_table(
+        &self,
+        segment: &SegmentView,
+        counter: &impl CodeCounter,
+    ) -> Arc<CountTable> {
+        let (cache, key) = (&segment.columns().caches.tables, (self.key, counter.get_id()));
         let live_set_id = segment.live.log.id;
         let update = match cache.get(&key) {
             Some(table) if table.live_set_id == live_set_id => return table,
@@ -86,18 +102,17 @@ impl Anchor {
                 .map(|deleted| (table.counts.clone(), deleted)),
             None => None,
         };
-        let codes = 0..column.get_code_count();
         let start_time = Instant::now();
+        let update = update.or_else(|| {
+            let counts = self.key.is_none().then(|| counter.count_all_documents())??;
+            Some((counts, segment.get_deleted().clone()))
+        });
         let (counts, delta, documents) = match update {
             Some((counts, deleted)) => (counts, -1, deleted),
-            None if self.key.is_none() => {
-                let counts = codes.map(|code| column.count_postings(code..code + 1) as u32);
-                (counts.collect(), -1, segment.get_deleted().clone())
-            }
-            None => (vec![0; codes.len()], 1, self.documents.and(segment.live())),
+            None => (vec![0; counter.count_codes()], 1, self.documents.and(segment.live())),
         };
         let mut table = CountTable { live_set_id, counts };
-        adjust_counts(column, &documents, delta, &mut table.counts);
+        counter.adjust_counts(&documents, delta, &mut table.counts);
         let table = Arc::new(table);
         cache.insert(
             segment.document_count(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use croaring::Bitmap;
 
 use super::prices::NetCandidates;
+use super::ranges::SpanTable;
 use super::rows::{LaneFactors, LaneNumbers, RangeTableCache, RowSetCache, SummaryCache};
 use super::{CacheKey, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
@@ -59,6 +60,12 @@ pub(super) struct ColumnCaches {
     pub matches: SectionCache<(usize, CacheKey), MatchingDocuments>,
     pub bitmaps: SectionCache<(usize, u32), Bitmap>,
     pub element_counts: SectionCache<(usize, CacheKey), [(u32, u32)]>,
+    /// By the offsets of the columns of the elements and of their bounds. `None` stands for too many distinct bounds.
+    pub span_tables: SectionCache<[usize; 3], Option<SpanTable>>,
+    /// The hash of each value's key and its code, ascending.
+    pub vocabularies: SectionCache<usize, [(u64, u32)]>,
+    /// Each entry is exact for the live set and the updates that it names.
+    pub document_counts: SectionCache<CacheKey, ((LiveSetId, u64), [u64; 2])>,
     /// By anchor. Each entry is exact for the live set that it names.
     pub live_counts: SectionCache<AnchorKey, (LiveSetId, u64)>,
     pub tables: SectionCache<(AnchorKey, usize), CountTable>,

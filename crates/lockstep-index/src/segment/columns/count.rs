@@ -8,6 +8,7 @@ use std::borrow::Cow;
 
 use croaring::Bitmap;
 
+use super::anchor::CodeCounter;
 use super::layout::FIRST_VALUE_CODE;
 use super::rows::{
     Histogram, LaneFacet, SummarySource, add_documents, find_summary, subtract_documents,
@@ -74,8 +75,8 @@ impl Decomposition {
     }
 
     /// The cost of [`Self::tally_codes`], in documents read.
-    pub fn estimate_cost(&self, column: &Column) -> u64 {
-        let code_count = self.anchors.len() * column.get_code_count() as usize;
+    pub fn estimate_cost(&self, counter: &impl CodeCounter) -> u64 {
+        let code_count = self.anchors.len() * counter.count_codes();
         self.count_corrections() + (code_count / TABLE_CODES_PER_PROBE) as u64
     }
 
@@ -117,17 +118,36 @@ impl Decomposition {
         pairs.all(|(&(lane, count), it)| it.is_sufficient(lane, count)).then_some(histograms)
     }
 
-    pub fn tally_codes(&self, segment: &SegmentView, column: &Column) -> Vec<u32> {
-        let mut counts = vec![0u32; column.get_code_count() as usize];
+    pub fn tally_codes(&self, segment: &SegmentView, counter: &impl CodeCounter) -> Vec<u32> {
+        let mut counts = vec![0u32; counter.count_codes()];
         for anchor in &self.anchors {
-            let table = anchor.get_table(segment, column);
+            let table = anchor.get_table(segment, counter);
             for (count, addend) in counts.iter_mut().zip(&table.counts) {
                 *count = count.wrapping_add(*addend);
             }
         }
-        adjust_counts(column, &self.added, 1, &mut counts);
-        self.subtracted.iter().for_each(|it| adjust_counts(column, it, -1, &mut counts));
+        counter.adjust_counts(&self.added, 1, &mut counts);
+        self.subtracted.iter().for_each(|it| counter.adjust_counts(it, -1, &mut counts));
         counts
+    }
+}
+
+impl CodeCounter for Column<'_> {
+    fn get_id(&self) -> usize {
+        self.record.offset
+    }
+
+    fn count_codes(&self) -> usize {
+        self.get_code_count() as usize
+    }
+
+    fn count_all_documents(&self) -> Option<Vec<u32>> {
+        let codes = 0..self.get_code_count();
+        Some(codes.map(|code| self.count_postings(code..code + 1) as u32).collect())
+    }
+
+    fn adjust_counts(&self, documents: &Bitmap, delta: i32, counts: &mut [u32]) {
+        adjust_counts(self, documents, delta, counts);
     }
 }
 

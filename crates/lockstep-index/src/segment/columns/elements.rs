@@ -29,33 +29,59 @@ struct RestrictedArray<'a> {
     values: Vec<Option<Column<'a>>>,
 }
 
+/// The elements that satisfy some element conditions.
+pub struct ElementSelection<'a> {
+    pub(crate) arrays: Vec<SelectedArray<'a>>,
+    /// The documents that have one satisfying object instead of an array.
+    pub(crate) objects: Bitmap,
+}
+
+pub(crate) struct SelectedArray<'a> {
+    /// Whether its elements are the dotted keys beside an array.
+    pub(super) is_dotted_keys: bool,
+    pub(super) elements: FieldView<'a>,
+    /// For each run, the selected elements.
+    pub(super) codes: RunCodes,
+}
+
+impl<'a> SelectedArray<'a> {
+    /// Selects the `elements` that have the codes of one of `conditions`.
+    pub fn new(is_dotted_keys: bool, elements: FieldView<'a>, conditions: Vec<RunCodes>) -> Self {
+        let unite_codes = |run| match (&conditions[..], elements.get_column(run)) {
+            ([_, _, ..], Some(column)) => {
+                let lists = conditions.iter().map(|codes| codes[run].iterate_ranges());
+                let ranges = lists.kmerge_by(|left, right| left.start < right.start);
+                Arc::new(CodeSet::from_sorted(column, ranges))
+            }
+            _ => conditions[0][run].clone(),
+        };
+        let codes = (0..conditions[0].len()).map(unite_codes).collect();
+        Self { is_dotted_keys, elements, codes }
+    }
+
+    /// Returns the column of the document's elements, and the codes of the selected ones.
+    pub(super) fn list_selected(&self, ordinal: u32) -> Option<(&Column<'a>, Vec<u32>)> {
+        let run = self.elements.find_run(ordinal);
+        let (column, selected) = (self.elements.get_column(run)?, &self.codes[run]);
+        let codes = column.open_forward().iterate_codes(ordinal);
+        let codes = codes.take_while(|&code| code < selected.bounds.end);
+        Some((column, codes.filter(|&code| selected.contains(code)).collect()))
+    }
+}
+
 impl<'a> ElementRestriction<'a> {
-    /// Restricts the field at `path` to `objects`, and to some elements of `arrays`. Each array
-    /// comes with the codes of each of its conditions.
-    pub(crate) fn new(
-        path: &str,
-        arrays: impl Iterator<Item = (FieldView<'a>, Vec<RunCodes>)>,
-        objects: Bitmap,
-    ) -> Self {
-        let restrict_array = |(elements, conditions): (FieldView<'a>, Vec<RunCodes>)| {
-            let runs = 0..conditions[0].len();
-            let unite_codes = |run| match (&conditions[..], elements.get_column(run)) {
-                ([_, _, ..], Some(column)) => {
-                    let lists = conditions.iter().map(|codes| codes[run].iterate_ranges());
-                    let ranges = lists.kmerge_by(|left, right| left.start < right.start);
-                    Arc::new(CodeSet::from_sorted(column, ranges))
-                }
-                _ => conditions[0][run].clone(),
-            };
+    /// Restricts the field at `path` to `selection`.
+    pub(crate) fn new(path: &str, selection: ElementSelection<'a>) -> Self {
+        let restrict_array = |SelectedArray { elements, codes, .. }: SelectedArray<'a>| {
             let find_values = |run| {
                 elements.get_column(run)?.get_element_table().find_column(ColumnKind::Values, path)
             };
-            let (codes, values) =
-                (runs.clone().map(unite_codes).collect(), runs.map(find_values).collect());
+            let values = (0..codes.len()).map(find_values).collect();
             RestrictedArray { elements, codes, values }
         };
-        let arrays = arrays.map(restrict_array).filter(|it| it.values.iter().any(Option::is_some));
-        Self { arrays: arrays.collect(), objects }
+        let arrays = selection.arrays.into_iter().map(restrict_array);
+        let arrays = arrays.filter(|it| it.values.iter().any(Option::is_some));
+        Self { arrays: arrays.collect(), objects: selection.objects }
     }
 
     /// Calls `visit` with the field's column and each element of the document that counts, and with
@@ -164,54 +190,76 @@ impl<'a> ElementRestriction<'a> {
                 let Some(values) = values[run].as_ref().filter(|_| !documents.is_empty()) else {
                     continue;
                 };
-                let counter = ElementCounter { elements: column, allowed: &codes[run], values };
-                let counts = if counter.prefers_postings(&documents) {
-                    let counts = counter.count_from_cache(&documents);
-                    counts.unwrap_or_else(|| counter.count_by_value(&documents))
-                } else {
-                    counter.count_by_document(&documents)
-                };
+                let counter = ValueCounter { elements: column, allowed: &codes[run], values };
+                let counts = counter.count_documents(column, &codes[run], &documents);
                 output.push(ColumnCounts::new(values.clone(), counts));
             }
         }
     }
 }
 
-/// The counting methods return pairs of an ascending code and a count. A document that has several
-/// spellings of a value counts for the first.
-struct ElementCounter<'a> {
-    elements: &'a Column<'a>,
-    allowed: &'a CodeSet,
-    values: &'a Column<'a>,
-}
+/// Counts documents by a property of their allowed elements. The methods return pairs of an ascending
+/// code and a count.
+pub(super) trait ElementCounter {
+    /// Reads the elements of each of `documents`.
+    fn count_by_document(&self, documents: &Bitmap) -> Vec<(u32, u32)>;
 
-impl ElementCounter<'_> {
-    fn is_same_value(&self, left: u32, right: u32) -> bool {
-        let get_identity = |code| self.values.get_value(code).get_identity();
-        left == right || get_identity(left) == get_identity(right)
-    }
+    /// Reads the postings of the allowed elements.
+    fn count_by_value(&self, documents: &Bitmap) -> Vec<(u32, u32)>;
 
-    fn prefers_postings(&self, documents: &Bitmap) -> bool {
-        self.allowed.posting_count < documents.cardinality() as usize * POSTINGS_PER_DOCUMENT
-    }
+    /// Returns the counts of all `matches` of the condition `key`.
+    fn get_cached_counts(&self, key: CacheKey, matches: &Bitmap) -> Arc<[(u32, u32)]>;
 
-    /// Takes the cached counts of all matches of the condition, and subtracts the matches that are
-    /// not in `documents`. Returns `None` if that would be slower than reading the postings.
-    fn count_from_cache(&self, documents: &Bitmap) -> Option<Vec<(u32, u32)>> {
-        let Self { elements, allowed, values } = *self;
-        let key = allowed.key.filter(|_| allowed.posting_count >= MIN_CACHED_POSTING_COUNT)?;
+    /// Chooses the cheapest method. That may be to take the cached counts of all documents with an
+    /// `allowed` code of `elements`, and to subtract those that are not in `documents`.
+    fn count_documents(
+        &self,
+        elements: &Column,
+        allowed: &CodeSet,
+        documents: &Bitmap,
+    ) -> Vec<(u32, u32)> {
+        let prefers_postings = |documents: &Bitmap| {
+            allowed.posting_count < documents.cardinality() as usize * POSTINGS_PER_DOCUMENT
+        };
+        if !prefers_postings(documents) {
+            return self.count_by_document(documents);
+        }
+        let Some(key) = allowed.key.filter(|_| allowed.posting_count >= MIN_CACHED_POSTING_COUNT)
+        else {
+            return self.count_by_value(documents);
+        };
         let matches = elements.plan_selection(allowed).find_documents();
         let excluded = matches.andnot(documents);
-        if self.prefers_postings(&excluded) {
-            return None;
+        if prefers_postings(&excluded) {
+            return self.count_by_value(documents);
         }
-        let totals = values.get_cached_counts(key, || self.count_by_value(&matches));
+        let totals = self.get_cached_counts(key, &matches);
         let mut excluded_counts = self.count_by_document(&excluded).into_iter().peekable();
         let counts = totals.iter().map(|&(code, total)| {
             let entry = excluded_counts.next_if(|&(excluded_code, _)| excluded_code == code);
             (code, total - entry.map_or(0, |(_, count)| count))
         });
-        Some(counts.filter(|&(_, count)| count > 0).collect())
+        counts.filter(|&(_, count)| count > 0).collect()
+    }
+}
+
+/// A document that has several spellings of a value counts for the first.
+struct ValueCounter<'a> {
+    elements: &'a Column<'a>,
+    allowed: &'a CodeSet,
+    values: &'a Column<'a>,
+}
+
+impl ValueCounter<'_> {
+    fn is_same_value(&self, left: u32, right: u32) -> bool {
+        let get_identity = |code| self.values.get_value(code).get_identity();
+        left == right || get_identity(left) == get_identity(right)
+    }
+}
+
+impl ElementCounter for ValueCounter<'_> {
+    fn get_cached_counts(&self, key: CacheKey, matches: &Bitmap) -> Arc<[(u32, u32)]> {
+        self.values.get_cached_counts(key, || self.count_by_value(matches))
     }
 
     fn count_by_document(&self, documents: &Bitmap) -> Vec<(u32, u32)> {

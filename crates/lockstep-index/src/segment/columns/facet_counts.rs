@@ -129,6 +129,13 @@ impl<'a> ColumnCounts<'a> {
         Self { source: ValueSource::Numbers(numbers), counts }
     }
 
+    /// `counts` has ascending numbers.
+    pub fn from_counted_numbers(counts: impl Iterator<Item = (Number, u32)>) -> Self {
+        let entries = counts.zip(0..).map(|((number, count), code)| (number, (code, count)));
+        let (numbers, counts) = entries.unzip();
+        Self { source: ValueSource::Numbers(numbers), counts }
+    }
+
     /// `tallies` has the count of each code.
     pub fn from_tallies(column: &Column<'a>, tallies: &[u32]) -> Self {
         // Branchless, because zeros are unpredictable.

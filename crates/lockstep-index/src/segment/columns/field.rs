@@ -10,7 +10,7 @@ use itertools::{Either, Itertools};
 use smallvec::SmallVec;
 
 use super::layer::Layer;
-use super::layout::FIRST_VALUE_CODE;
+use super::layout::{FIRST_VALUE_CODE, OTHER_CODE};
 use super::rows::{Lane, LaneTest};
 use super::*;
 use crate::{SegmentView, get_top_level_name};
@@ -136,6 +136,16 @@ impl<'a> FieldView<'a> {
         if let Some(prices) = &self.prices {
             return prices.exists_in(documents);
         }
+        let mut documents = Cow::Borrowed(documents);
+        if let Some(restriction) = &self.restriction {
+            let find_codes =
+                |it: &Column| CodeSet::from_interval(it, OTHER_CODE..it.get_code_count());
+            if !restriction.select_documents(find_codes, &documents).is_empty() {
+                return true;
+            }
+            documents = Cow::Owned(restriction.objects.and(&documents));
+        }
+        let documents = &*documents;
         self.iterate_runs().any(|(run, column)| {
             let is_current = |ordinal| self.find_run(ordinal) == run;
             let postings = column.find_postings(0..column.get_code_count());

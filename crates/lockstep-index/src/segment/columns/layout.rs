@@ -37,6 +37,10 @@ pub(crate) fn format_dotted_keys_path(path: &str) -> String {
     format!("{path}.\0")
 }
 
+pub(crate) fn is_dotted_keys_path(column_path: &str) -> bool {
+    column_path.ends_with(".\0")
+}
+
 /// The table of such dotted keys has no element columns, because the enclosing table has the same
 /// elements. Returns the path of its value column that refers to those of the column `column_path`.
 pub(crate) fn format_references_path(column_path: &str) -> String {

@@ -345,7 +345,7 @@ impl<'a> MatchSet<'a> {
         field.count_ranges_by_value(bounds, others.into_iter(), counts);
     }
 
-    fn get_decomposition(&self) -> Option<&Decomposition> {
+    pub(super) fn get_decomposition(&self) -> Option<&Decomposition> {
         let decompose = || match &self.anchors[..] {
             [] => None,
             [anchor] if self.is_anchor => {

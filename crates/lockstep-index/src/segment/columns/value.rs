@@ -203,6 +203,14 @@ impl<'a> ColumnValue<'a> {
         }
     }
 
+    /// Returns the original text, or the digits of a JSON number.
+    pub fn get_spelling(self) -> Cow<'a, str> {
+        match self.key {
+            ValueKey::Number(number) if self.original.is_empty() => number.to_string().into(),
+            _ => self.original.into(),
+        }
+    }
+
     /// Equal for values with one identity, and in a fraction of its memory.
     pub fn hash_identity(self) -> u128 {
         match self.key {

@@ -6,6 +6,7 @@ mod exchange;
 mod executor;
 mod facets;
 mod hits;
+mod interpretation;
 
 use std::borrow::Cow;
 use std::time::Instant;
@@ -18,7 +19,9 @@ use lockstep_types::{ApiError, ShardId, WorkContext};
 use self::documents::merge_listings;
 use self::exchange::{Exchange, Inquiry};
 use self::executor::RemoteExecutor;
+use self::interpretation::interpret_queries;
 use super::messages::{Call, Response, decode_message, encode_call};
+use crate::elements::resolve_listing;
 use crate::executor::SearchSummary;
 use crate::facet_search::write_facet_search;
 use crate::multi_search::write_multi_search;
@@ -76,6 +79,9 @@ pub fn merge_partial_searches(
             search.exchange.add_replies(replies)?;
             let output_length = output.len();
             let queries = open_queries(version, request);
+            if let Some(calls) = interpret_queries(&search.exchange, &queries)? {
+                return Ok(create_step(search.exchange.begin_round(calls)));
+            }
             let inquiry = Inquiry::new(&search.exchange, queries.iterate_queries());
             // Each pass repeats the work of the earlier ones, so it has a budget of its own.
             let work = &WorkContext::default();
@@ -89,8 +95,12 @@ pub fn merge_partial_searches(
             search.exchange.begin_round(calls)
         }
     };
+    Ok(create_step(calls))
+}
+
+fn create_step(calls: Vec<(ShardId, Vec<u8>)>) -> MergeStep {
     let create_call = |(shard, bytes): (_, Vec<u8>)| ShardCall { shard, bytes: bytes.into() };
-    Ok(MergeStep::Calls(calls.into_iter().map(create_call).collect()))
+    MergeStep::Calls(calls.into_iter().map(create_call).collect())
 }
 
 fn write_response(reply: &[u8], output: &mut Vec<u8>) -> Result<Vec<SearchSummary>, ApiError> {
@@ -132,6 +142,7 @@ fn write_pass<'a>(
         }
         ReadRequest::Fetch { index_uid, request } => {
             let index = version.get_index(index_uid)?;
+            let request = &*resolve_listing(index.settings(), request)?;
             merge_listings(executor.get_inquiry(), (index_uid, index), request, output)?
         }
         ReadRequest::Document { .. } => unreachable!("one shard owns a document"),

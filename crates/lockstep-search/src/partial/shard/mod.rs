@@ -17,6 +17,7 @@ use super::messages::{
     Answers, Call, CalledQuery, Question, Response, create_protocol_error, decode_call,
     decode_message, encode_message, encode_with_capacity,
 };
+use crate::elements::run_probes;
 use crate::executor::Executor;
 use crate::query_set::QuerySet;
 use crate::search::write_search;
@@ -54,7 +55,8 @@ fn answer_questions(
 ) -> Result<Vec<u8>, ApiError> {
     let questions: Vec<Question> =
         questions.iter().map(|bytes| decode_message(bytes)).collect::<Result<_, _>>()?;
-    let queries = QuerySet::open(version, called.iter().map(|it| (it.index_uid, &*it.request)));
+    let queries =
+        QuerySet::open_resolved(version, called.iter().map(|it| (it.index_uid, &*it.request)));
     let rendering_work = WorkContext::new(RENDERING_UNITS);
     let mut state = ShardState::new((version, &queries, called), work, &rendering_work);
     let answers = Vec::from_iter(questions.iter().map(|it| answer_question(&mut state, it)));
@@ -90,6 +92,10 @@ fn answer_question<'a>(
         Question::Count(question) => count_matches(state, question),
         Question::Facets(question) => count_facets(state, question),
         Question::Overlaps { facets, values } => count_overlaps(state, facets, values),
+        Question::Probes { index_uid, restrictions, probes } => {
+            let (index, work) = (state.get_index(index_uid)?, state.context.work);
+            Ok(encode_message(&run_probes(index, restrictions, probes, work)?))
+        }
         Question::ExistingIds { index_uid, ids } => find_existing_ids(state, index_uid, ids),
         Question::Listing { index_uid, request, window, renders } => {
             list_documents(state, index_uid, request, window.clone(), *renders)

@@ -8,6 +8,7 @@ mod builder;
 mod chunks;
 mod dictionary;
 mod dotted_keys;
+mod element_keys;
 mod encode;
 mod entries;
 mod large_documents;
@@ -19,6 +20,7 @@ mod short_numbers;
 
 pub(crate) use builder::ColumnsBuilder;
 pub(crate) use chunks::{ChunkWriter, MAX_BUILDER_BYTES};
+pub(super) use element_keys::visit_element_keys;
 pub(super) use entries::Entries;
 pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
 pub(super) use output::{Output, Scratch};

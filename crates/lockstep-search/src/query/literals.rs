@@ -1,0 +1,33 @@
+//! The parts of a query text that must match as they are written.
+
+use std::ops::Range;
+
+use lockstep_index::IndexView;
+
+use super::{QueryOptions, QueryText, TermKind};
+
+impl<'a> QueryOptions<'a> {
+    /// The options for reading the syntax of a text, without languages or a budget.
+    pub fn from_index(index: &'a IndexView) -> Self {
+        Self {
+            settings: index.settings(),
+            tokenizer: index.tokenizer(),
+            synonyms: index.synonyms(),
+            languages: &[],
+            has_strategy: false,
+            word_budget: usize::MAX,
+        }
+    }
+}
+
+impl QueryText<'_> {
+    /// Lists the byte ranges of the phrases and negations.
+    pub fn list_literal_ranges(&self) -> Vec<Range<usize>> {
+        let phrases = self.terms.iter().filter(|term| term.kind == TermKind::Phrase);
+        let literals = phrases.chain(self.negations.iter().flatten());
+        let ranges = literals.filter_map(|term| {
+            Some(self.tokens.get(term.first_token)?.start..self.tokens.get(term.last_token)?.end)
+        });
+        ranges.collect()
+    }
+}

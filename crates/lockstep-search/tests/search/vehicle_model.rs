@@ -1,0 +1,237 @@
+//! A brute-force model of docs/vehicles.md, on the JSON of the documents.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use serde_json::Value;
+
+/// The years in which the model looks for a value of a range.
+const YEARS: std::ops::Range<i64> = 1850..2250;
+
+#[derive(Clone)]
+pub enum Condition {
+    Equals(&'static str, String),
+    /// An operator and a bound.
+    Year(&'static str, f64),
+    Shop(u64),
+    Not(Box<Self>),
+    Or(Vec<Self>),
+    /// `fits.{...}` with these operands of `AND`.
+    Braces(Vec<Self>),
+}
+
+/// Lists the objects in `fits`, which may be one object or nested arrays.
+pub fn list_elements(value: &Value) -> Vec<&Value> {
+    match value {
+        Value::Array(values) => values.iter().flat_map(list_elements).collect(),
+        Value::Object(fields) if !fields.is_empty() => vec![value],
+        _ => Vec::new(),
+    }
+}
+
+/// Returns `None` for text, and `Some(None)` for an open bound.
+fn read_bound(value: &Value) -> Option<Option<f64>> {
+    match value {
+        Value::Null => Some(None),
+        Value::String(text) if text.is_empty() => Some(None),
+        Value::String(text) => text.parse().ok().map(Some),
+        number => Some(number.as_f64()),
+    }
+}
+
+pub fn list_bounds(element: &Value) -> impl Iterator<Item = f64> {
+    ["yearFrom", "yearTo"].into_iter().filter_map(|name| read_bound(&element[name]).flatten())
+}
+
+fn list_years(element: &Value) -> std::ops::RangeInclusive<i64> {
+    let bounds = read_bound(&element["yearFrom"]).zip(read_bound(&element["yearTo"]));
+    let (lower, upper) = bounds.unwrap_or((Some(1.0), Some(0.0)));
+    lower.map_or(YEARS.start, |it| it.ceil() as i64)
+        ..=upper.map_or(YEARS.end, |it| it.floor() as i64)
+}
+
+/// Returns the values of an element that the facet `fits.{name}` counts.
+pub fn list_facet_values(element: &Value, name: &str) -> BTreeSet<String> {
+    if name != "year" {
+        return element[name].as_str().map(str::to_owned).into_iter().collect();
+    }
+    let years = list_years(element);
+    let is_open = *years.start() == YEARS.start || *years.end() == YEARS.end;
+    let is_bound = |year: &i64| [years.start(), years.end()].contains(&year);
+    let counted = years.clone().filter(|year| !is_open || is_bound(year));
+    counted.filter(|it| ![YEARS.start, YEARS.end].contains(it)).map(|it| it.to_string()).collect()
+}
+
+impl Condition {
+    pub fn format_text(&self, prefix: &str) -> String {
+        let join = |operands: &[Self], prefix, operator| {
+            operands.iter().map(|it| it.format_text(prefix)).join(operator)
+        };
+        match self {
+            Self::Equals(name, value) => format!("{prefix}{name} = '{value}'"),
+            Self::Year(operator, year) => format!("{prefix}year {operator} {year}"),
+            Self::Shop(shop) => format!("shop = {shop}"),
+            Self::Not(operand) => format!("NOT ({})", operand.format_text(prefix)),
+            Self::Or(operands) => format!("({})", join(operands, prefix, " OR ")),
+            Self::Braces(operands) => format!("fits.{{{}}}", join(operands, "", " AND ")),
+        }
+    }
+
+    pub fn matches_element(&self, element: &Value) -> bool {
+        match self {
+            Self::Equals(name, value) => element[name] == **value,
+            Self::Year(operator, bound) => list_years(element).any(|year| match *operator {
+                "=" => year as f64 == *bound,
+                "<" => (year as f64) < *bound,
+                _ => year as f64 >= *bound,
+            }),
+            Self::Shop(_) => unreachable!("no element has a shop"),
+            Self::Not(operand) => !operand.matches_element(element),
+            Self::Or(operands) => operands.iter().any(|it| it.matches_element(element)),
+            Self::Braces(operands) => operands.iter().all(|it| it.matches_element(element)),
+        }
+    }
+
+    /// `elements` are those of `document` that the condition can see.
+    fn matches_document(&self, document: &Value, elements: &[&Value]) -> bool {
+        match self {
+            Self::Shop(shop) => document["shop"] == *shop,
+            Self::Not(operand) => !operand.matches_document(document, elements),
+            Self::Or(operands) => operands.iter().any(|it| it.matches_document(document, elements)),
+            _ => elements.iter().any(|element| self.matches_element(element)),
+        }
+    }
+
+    fn is_element_condition(&self) -> bool {
+        match self {
+            Self::Shop(_) | Self::Not(_) => false,
+            Self::Or(operands) => operands.iter().all(Self::is_element_condition),
+            _ => true,
+        }
+    }
+
+    /// Lists the braces that are not negated.
+    fn list_braces(&self) -> Vec<&Self> {
+        match self {
+            Self::Braces(_) => vec![self],
+            Self::Or(operands) => operands.iter().flat_map(Self::list_braces).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The operands of the top-level `AND` of each filter of a search.
+#[derive(Clone, Default)]
+pub struct Filters {
+    pub tenant: Vec<Condition>,
+    pub request: Vec<Condition>,
+    pub query: Vec<Condition>,
+    /// The token has `matchedElements`.
+    pub hides_elements: bool,
+}
+
+impl Filters {
+    pub fn keep_tenant(&self) -> Self {
+        Self { tenant: self.tenant.clone(), ..Self::default() }
+    }
+
+    /// Lists the sets of top-level conditions of which each needs one element.
+    fn list_groups(&self) -> Vec<Vec<&Condition>> {
+        let mut groups = vec![Vec::new()];
+        for filter in [&self.tenant, &self.request, &self.query] {
+            let conditions = filter.iter().filter(|it| it.is_element_condition());
+            let (dotted, mut braced): (Vec<_>, Vec<_>) =
+                conditions.map(Some).partition(|it| it.unwrap().list_braces().is_empty());
+            braced.resize(braced.len().max(1), None);
+            let extend_group = |(group, braces): (Vec<_>, _)| {
+                group.into_iter().chain(dotted.iter().copied().chain([braces]).flatten()).collect()
+            };
+            groups = groups.into_iter().cartesian_product(braced).map(extend_group).collect();
+        }
+        groups.retain(|group| !group.is_empty());
+        groups
+    }
+
+    /// Returns `None` if no condition selects elements.
+    pub fn select_elements<'d>(&self, document: &'d Value) -> Option<Vec<&'d Value>> {
+        let mut groups = self.list_groups();
+        if groups.is_empty() {
+            let braces = self.tenant.iter().chain(&self.request).flat_map(Condition::list_braces);
+            groups = braces.map(|it| vec![it]).collect();
+        }
+        let mut elements = self.list_visible(document);
+        elements
+            .retain(|it| groups.iter().any(|group| group.iter().all(|c| c.matches_element(it))));
+        (!groups.is_empty()).then_some(elements)
+    }
+
+    pub fn list_visible<'d>(&self, document: &'d Value) -> Vec<&'d Value> {
+        match self.hides_elements {
+            true => self.keep_tenant().select_elements(document).unwrap(),
+            false => list_elements(&document["fits"]),
+        }
+    }
+
+    pub fn matches_document(&self, document: &Value) -> bool {
+        let (all, visible) = (list_elements(&document["fits"]), self.list_visible(document));
+        let has_element = |group: &Vec<&Condition>| {
+            visible.iter().any(|element| group.iter().all(|it| it.matches_element(element)))
+        };
+        self.list_groups().iter().all(has_element)
+            && self.tenant.iter().all(|it| it.matches_document(document, &all))
+            && self.request.iter().all(|it| it.matches_document(document, &visible))
+    }
+}
+
+/// Returns the condition that `words` spell, and the other words. Each value is one lowercase word and
+/// belongs to one field.
+pub fn interpret_words(
+    words: &[String],
+    documents: &[Value],
+    filters: &Filters,
+) -> (Vec<Condition>, Vec<String>) {
+    let tenant = filters.keep_tenant();
+    let documents = documents.iter().filter(|document| tenant.matches_document(document));
+    let documents = Vec::from_iter(documents.map(|it| (it, filters.list_visible(it))));
+    let elements = || documents.iter().flat_map(|(_, elements)| elements.iter().copied());
+    let read_word = |word: &String| {
+        if let Ok(year) = word.parse::<f64>() {
+            let (lowest, highest) = elements().flat_map(list_bounds).minmax().into_option()?;
+            return (lowest..=highest)
+                .contains(&year)
+                .then_some(("year", Condition::Year("=", year)));
+        }
+        let (name, value) =
+            elements().cartesian_product(["make", "model"]).find_map(|(it, name)| {
+                Some((name, it[name].as_str().filter(|value| value.eq_ignore_ascii_case(word))?))
+            })?;
+        Some((name, Condition::Equals(name, value.to_owned())))
+    };
+    let mentions = words.iter().enumerate().filter_map(|(at, word)| Some((at, read_word(word)?)));
+    let mentions = Vec::from_iter(mentions.map(|(at, (name, condition))| (at, name, condition)));
+    let is_common = |(at, name, condition): &(usize, &str, Condition)| {
+        let titled = documents.iter().filter(|(document, _)| {
+            document["name"].as_str().unwrap().split(' ').contains(&&*words[*at])
+        });
+        let fits = titled.map(|(_, it)| it.iter().any(|it| condition.matches_element(it))).counts();
+        *name != "year" && fits.get(&false) > fits.get(&true)
+    };
+    let (common, mut used): (Vec<_>, Vec<_>) = mentions.into_iter().partition(is_common);
+    let candidates = common.into_iter().filter(|it| used.iter().all(|other| other.1 != it.1));
+    let candidates = Vec::from_iter(candidates);
+    let confirmed = candidates.iter().filter(|(_, name, condition)| {
+        let mut others =
+            used.iter().chain(&candidates).filter(|it| ![*name, "year"].contains(&it.1));
+        others.any(|other| {
+            elements().any(|it| condition.matches_element(it) && other.2.matches_element(it))
+        })
+    });
+    used.extend(confirmed.unique_by(|it| it.1).cloned().collect_vec());
+    if used.iter().map(|it| it.1).all_equal() {
+        return (Vec::new(), words.to_vec());
+    }
+    let text = words.iter().enumerate().filter(|(at, _)| used.iter().all(|it| it.0 != *at));
+    let text = text.map(|(_, word)| word.clone()).collect();
+    let groups = used.into_iter().map(|(_, name, condition)| (name, condition)).into_group_map();
+    (groups.into_values().map(Condition::Or).collect(), text)
+}
