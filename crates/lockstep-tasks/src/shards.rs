@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, Placement, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::TaskState;
+use crate::{TaskState, TaskType};
 
 /// What an index adds to the load of each of its shards, so that empty indexes spread too.
 const INDEX_WEIGHT_BYTES: u64 = 1 << 30;
@@ -18,6 +18,9 @@ pub(crate) struct Shards {
     /// The bytes of JSON in each shard. Like `digest`, it is from the last decided batch.
     pub sizes_bytes: BTreeMap<ShardId, u64>,
     pub digest: Digest,
+    /// The placement of each missing index that a queued or unbatched write may create. It is selected
+    /// when the write is queued, so that the shards which prepare the write also get the index.
+    pub reservations: BTreeMap<String, Placement>,
 }
 
 pub fn build_shard_unavailable_error(shard: ShardId) -> ApiError {
@@ -32,6 +35,41 @@ impl TaskState {
     /// Returns the placement as of the last decided batch. An unsharded cluster records none.
     pub fn get_placement(&self, index_uid: &str) -> Option<&Placement> {
         self.placements.get(index_uid)
+    }
+
+    /// Returns the placement that `index_uid` has, or that a pending write is going to give it.
+    pub fn get_expected_placement(&self, index_uid: &str) -> Option<&Placement> {
+        (self.get_placement(index_uid))
+            .or_else(|| self.get_undecided_batch()?.1.placements.get(index_uid))
+            .or_else(|| self.header.shards.reservations.get(index_uid))
+    }
+
+    /// Selects the placement of a missing index, to which a write of `task_type` is queued.
+    pub(crate) fn reserve_placement(&mut self, task_type: TaskType, index_uid: &str) {
+        if task_type == TaskType::DocumentAdditionOrUpdate
+            && self.is_sharded()
+            && self.get_placement(index_uid).is_none()
+        {
+            let placement = (self.get_expected_placement(index_uid).cloned())
+                .unwrap_or_else(|| self.select_new_placement(&BTreeMap::new()));
+            self.header.shards.reservations.insert(index_uid.to_owned(), placement);
+        }
+    }
+
+    /// Removes the reservations of the indexes that exist, or that no pending write names.
+    pub(crate) fn release_reservations(&mut self) {
+        if self.header.shards.reservations.is_empty() {
+            return;
+        }
+        let mut reservations = std::mem::take(&mut self.header.shards.reservations);
+        let tasks = self.get_replay_tasks_from(self.header.next_unbatched_task_uid);
+        let pending_uids = BTreeSet::from_iter(
+            (tasks.filter_map(|task| task.operation.as_ref()?.index_uid()))
+                .chain(self.queued_writes().flat_map(|it| &it.index_uids).map(String::as_str)),
+        );
+        reservations
+            .retain(|uid, _| self.get_placement(uid).is_none() && pending_uids.contains(&**uid));
+        self.header.shards.reservations = reservations;
     }
 
     pub fn list_placements(&self) -> impl Iterator<Item = (&String, &Placement)> {
@@ -87,6 +125,7 @@ impl TaskState {
         let find_placement = |uid: &&str| batch_placements.get(*uid).or(self.get_placement(uid));
         let default_placement = (index_uids.iter().find_map(find_placement).cloned())
             .or_else(|| Placement::from_shards(requested_shards?))
+            .or_else(|| self.get_expected_placement(index_uids.first()?).cloned())
             .unwrap_or_else(|| self.select_new_placement(batch_placements));
         let mut shards = BTreeSet::from_iter(default_placement.list_shards());
         for uid in index_uids {
@@ -101,8 +140,10 @@ impl TaskState {
     fn select_new_placement(&self, batch_placements: &BTreeMap<String, Placement>) -> Placement {
         let mut loads =
             BTreeMap::from_iter(self.list_shards().map(|id| (id, self.get_shard_bytes(id))));
-        let new_placements =
-            batch_placements.iter().filter(|(uid, _)| !self.placements.contains_key(*uid));
+        let new_placements = self.header.shards.reservations.iter().chain(batch_placements);
+        let new_placements = BTreeMap::from_iter(
+            new_placements.filter(|(uid, _)| self.get_placement(uid).is_none()),
+        );
         for (_, placement) in self.placements.iter().chain(new_placements) {
             for shard in placement.list_shards() {
                 *loads.entry(shard).or_default() += INDEX_WEIGHT_BYTES;

@@ -233,6 +233,37 @@ fn new_indexes_go_to_the_least_loaded_working_shards() {
 }
 
 #[test]
+fn queued_write_reserves_the_placement_of_its_missing_index() {
+    let mut log = Log::with_shards();
+    let mut queue_write = |request_id, index_uid: &str| {
+        log.append(Command::QueueWrite(Box::new(QueuedWrite {
+            request_id,
+            index_uids: vec![index_uid.into()],
+            task_type: TaskType::DocumentAdditionOrUpdate,
+            payload_bytes: 0,
+            custom_metadata: None,
+            submitter: String::new(),
+            queued_at: 0,
+            first_unchecked_uid: None,
+            earliest_arrival: None,
+            latest_arrival: None,
+        })));
+        log.state.get_expected_placement(index_uid)?.get_only_shard()
+    };
+    let writes = [(1, "d"), (2, "e"), (3, "f"), (4, "g"), (5, "f"), (6, "b")];
+    assert_eq!(writes.map(|(id, uid)| queue_write(id, uid).unwrap()), [0, 0, 1, 2, 1, 1]);
+    log.register_operations(&["a", "g", "h"].map(build_write));
+    log.decide_batch();
+    assert_eq!(log.list_task_shards(), [[2], [0]]);
+    log.decide_batch();
+    log.append(Command::CloseWrites { request_ids: vec![1, 3] });
+    let is_placed = |log: &Log, uid| log.state.get_expected_placement(uid).is_some();
+    assert_eq!(["d", "e", "f"].map(|uid| is_placed(&log, uid)), [false, true, true]);
+    log.suspend_shard(1);
+    assert_eq!(["e", "f"].map(|uid| is_placed(&log, uid)), [true, false]);
+}
+
+#[test]
 fn abort_voids_the_revised_facts_and_the_earlier_decision() {
     let mut log = Log::with_shards();
     let uids = log.register_operations(&["a", "a", "p", "b", "c", "a"].map(build_write));

@@ -111,6 +111,16 @@ pub trait IndexEngine: Send + Sync + 'static {
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError>;
 
+    /// Like `prepare_task`, for a task that gives its index `placement` if it creates it.
+    fn prepare_placed_task(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+        _placement: Option<&crate::Placement>,
+    ) -> Result<(), EngineError> {
+        self.prepare_task(operation, payload)
+    }
+
     /// Finds the documents that `shard` drops when `split` halves indexes, so that its batch need
     /// not. Changes no state. A repeated call reads only the documents that have changed since.
     fn prepare_split(

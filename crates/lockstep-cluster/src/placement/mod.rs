@@ -17,5 +17,7 @@ mod table;
 
 pub(crate) use acknowledgement::wait_for_task_decision;
 pub(crate) use decider::BatchDecider;
-pub(crate) use participants::{Participants, list_payload_recipients};
+pub(crate) use participants::{
+    Participants, find_placement, list_payload_recipients, wait_for_placement,
+};
 pub(crate) use table::MemberReport;

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use lockstep_payload::RecipientIds;
 use lockstep_tasks::{FIRST_SHARD, TaskOperation, TaskState};
-use lockstep_types::{IndexOperation, NodeId};
+use lockstep_types::{IndexOperation, NodeId, Placement};
+use tokio::time::timeout;
 
 use crate::consensus::ClusterView;
+use crate::replica::ReplicaContext;
 
 /// Returns the members that will store the payload of `operation`, unless its shards change first.
 pub(crate) fn list_payload_recipients(
@@ -19,6 +21,32 @@ pub(crate) fn list_payload_recipients(
     }
     let shards = state.list_operation_shards(operation, None).into_iter().chain([FIRST_SHARD]);
     Some(shards.flat_map(|shard| state.list_shard_node_ids(shard)).collect())
+}
+
+/// Returns the placement that the index of `operation` has or is going to get.
+pub(crate) fn find_placement(
+    context: &ReplicaContext,
+    operation: &IndexOperation,
+) -> Option<Placement> {
+    let uid = operation.index_uid()?;
+    context.consensus.read_state(|state| state.get_expected_placement(uid).cloned())
+}
+
+/// Like [`find_placement`], once the write's `QueueWrite` entry has placed a missing index.
+pub(crate) async fn wait_for_placement(
+    context: &ReplicaContext,
+    operation: &IndexOperation,
+) -> Option<Placement> {
+    let mut applied = context.consensus.watch_applied();
+    if matches!(operation, IndexOperation::WriteDocuments { .. })
+        && context.consensus.read_state(TaskState::is_sharded)
+    {
+        let wait = async {
+            while find_placement(context, operation).is_none() && applied.changed().await.is_ok() {}
+        };
+        timeout(context.config.lease_duration, wait).await.unwrap_or_default();
+    }
+    find_placement(context, operation)
 }
 
 /// The members that prepare a task: those of the shards that it will involve.

@@ -18,7 +18,7 @@ use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
     AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
-    ENGINE_VERSION, EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget,
+    ENGINE_VERSION, EngineError, IndexEngine, IndexFile, IndexOperation, MemoryBudget, Placement,
     ShardContext, ShardId, ShardReport, ShardSplit, TaskInput, Verdict, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
@@ -386,8 +386,17 @@ impl IndexEngine for Engine {
         operation: &IndexOperation,
         payload: &VerifiedPayload,
     ) -> Result<(), EngineError> {
-        let result = self
-            .run_on_newest_version(|| self.components.preparer.prepare_task(operation, payload));
+        self.prepare_placed_task(operation, payload, None)
+    }
+
+    fn prepare_placed_task(
+        &self,
+        operation: &IndexOperation,
+        payload: &VerifiedPayload,
+        placement: Option<&Placement>,
+    ) -> Result<(), EngineError> {
+        let prepare = || self.components.preparer.prepare_task(operation, payload, placement);
+        let result = self.run_on_newest_version(prepare);
         // The files of a preparation that filled the disk must not refuse the next write.
         result.inspect_err(|_| self.components.checkpointer.delete_unused_files())
     }

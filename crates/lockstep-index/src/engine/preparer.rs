@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_cores::release_core;
-use lockstep_types::{IndexOperation, MemoryBudget, TaskInput, VerifiedPayload};
+use lockstep_types::{IndexOperation, MemoryBudget, Placement, TaskInput, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use rayon::ThreadPool;
 
@@ -14,6 +14,7 @@ use crate::Version;
 use crate::merge::{MIN_SLOW_PREPARATION_DURATION, MergeScheduler, SegmentPin, SegmentPins};
 use crate::priority::{AwaitedJob, CpuClocks, create_observed_nice_pool};
 use crate::publisher::VersionPublisher;
+use crate::shards::place_missing_index;
 use crate::storage::FileStore;
 use crate::update::{
     MIN_BULK_INPUT_BYTES, Preparation, estimate_input_bytes, get_target_index, prepare_task,
@@ -82,6 +83,7 @@ impl Preparer {
         &self,
         operation: &IndexOperation,
         payload: &VerifiedPayload,
+        placement: Option<&Placement>,
     ) -> io::Result<()> {
         let Self { files, cache, nice_pool, .. } = self;
         let is_bulk_payload = (*payload.bytes).as_ref().len() as u64 >= MIN_BULK_INPUT_BYTES;
@@ -92,6 +94,7 @@ impl Preparer {
             .map_or(0, |version| estimate_input_bytes(&version, operation, payload));
         let is_valid = |preparation: &Preparation| {
             let version = self.publisher.get_version().unwrap_or_default();
+            let version = place_missing_index(version, operation, placement);
             preparation.is_valid_for(&get_target_index(&version, operation))
         };
         cache.prepare_once(operation, payload.hash, input_bytes, queue_lock, is_valid, |slot| {
@@ -103,6 +106,7 @@ impl Preparer {
                 let Some(version) = self.pin_index(slot, operation, input_bytes) else {
                     return Ok(None);
                 };
+                let version = place_missing_index(version, operation, placement);
                 prepare_task(files, &version, operation, payload)
             };
             let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)

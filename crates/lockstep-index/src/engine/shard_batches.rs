@@ -11,6 +11,7 @@ use lockstep_types::{
 };
 use parking_lot::Mutex;
 
+use super::task_runs::TaskRun;
 use super::{Components, Engine, check_next_batch, is_small_task};
 use crate::Version;
 use crate::shards::{PreparedSplit, ShardBatch, TaskReport};
@@ -168,6 +169,7 @@ impl Engine {
         };
         computed.reports.truncate(task_count);
         let mut snapshot_time = Instant::now();
+        let mut run = TaskRun::new(shard_batch.files, &self.foreground_pool);
         for task in &batch.tasks[task_count..] {
             let report = if shard_batch.is_local_task(task) {
                 if let Some(preparation) = self.components.preparer.take_preparation(task) {
@@ -175,6 +177,7 @@ impl Engine {
                 }
                 let preparation = computed.preparations.get(&task.uid).map(Arc::as_ref);
                 let is_small = is_small_task(&version, task);
+                run.begin_task(&mut version, task, is_small && preparation.is_none());
                 let mut compute = || shard_batch.compute_task(&mut version, task, preparation);
                 Some(if is_small { compute()? } else { self.foreground_pool.install(compute)? })
             } else {
@@ -183,6 +186,7 @@ impl Engine {
             computed.reports.push(report);
             let task_count = computed.reports.len();
             if task_count == batch.tasks.len() || snapshot_time.elapsed() >= SNAPSHOT_INTERVAL {
+                run.finish_run(&mut version);
                 computed.snapshots.push((task_count, version.clone()));
                 snapshot_time = Instant::now();
             }

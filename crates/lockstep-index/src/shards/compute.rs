@@ -13,9 +13,26 @@ use super::report::{IndexReport, Report, ReportHeader, TaskReport, decode, encod
 use super::split::{PreparedSplit, split_version};
 use super::task::{apply_to_partition, apply_to_whole};
 use crate::storage::{FileStore, create_corruption_error};
-use crate::update::{Preparation, TaskApplier};
+use crate::update::{Preparation, TaskApplier, get_target_index};
 use crate::version::{Partition, hash_metadata};
 use crate::{IndexView, MergePolicy, SettingsPatch, Version};
+
+/// If `version` lacks the index of `operation`, returns a copy that has it, empty and with `placement`.
+pub(crate) fn place_missing_index(
+    version: Arc<Version>,
+    operation: &IndexOperation,
+    placement: Option<&Placement>,
+) -> Arc<Version> {
+    let uid = operation.index_uid().filter(|uid| !version.indexes.contains_key(*uid));
+    let (Some(uid), Some(shard), Some(placement)) = (uid, version.get_shard(), placement) else {
+        return version;
+    };
+    let mut index = Arc::unwrap_or_clone(get_target_index(&version, operation));
+    index.set_partition(Partition { shard, placement: placement.clone() });
+    let mut version = Arc::unwrap_or_clone(version);
+    version.indexes.insert(uid.to_owned(), Arc::new(index));
+    Arc::new(version)
+}
 
 /// A batch of a sharded cluster, and the version that it follows.
 #[derive(Clone, Copy)]

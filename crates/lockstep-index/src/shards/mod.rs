@@ -24,6 +24,6 @@ mod split;
 mod task;
 
 pub(crate) use self::combine::combine_reports;
-pub(crate) use self::compute::ShardBatch;
+pub(crate) use self::compute::{ShardBatch, place_missing_index};
 pub(crate) use self::report::TaskReport;
 pub(crate) use self::split::PreparedSplit;

@@ -131,6 +131,7 @@ pub(super) fn record_decision(state: &mut TaskState, decision: BatchDecision) {
             None => _ = state.placements.remove(index_uid),
         }
     }
+    state.release_reservations();
     let position = decision.result.position;
     state.header.shards.sizes_bytes.extend(&decision.shard_bytes);
     state.header.shards.digest = position.digest;
@@ -144,6 +145,7 @@ pub(super) fn record_decision(state: &mut TaskState, decision: BatchDecision) {
 pub(super) fn suspend_shard(state: &mut TaskState, shard: ShardId) {
     if state.is_sharded() && state.list_shards().any(|existing| existing == shard) {
         state.header.shards.suspensions.entry(shard).or_insert(state.header.next_batch_uid);
+        state.header.shards.reservations.retain(|_, placement| !placement.contains(shard));
     }
     abort_tasks(state, &BTreeSet::from([shard]));
 }

@@ -200,10 +200,12 @@ impl TaskState {
                 Ok(Reply::Applied)
             }
             Command::QueueWrite(write) => {
+                write.index_uids.iter().for_each(|it| self.reserve_placement(write.task_type, it));
                 self.write_queue.insert_write(position.index, *write).map(|()| Reply::Applied)
             }
             Command::CloseWrites { request_ids } => {
                 self.write_queue.close_writes(&request_ids);
+                self.release_reservations();
                 Ok(Reply::Applied)
             }
             Command::MoveWrite { request_id, passed_ids } => {

@@ -357,3 +357,29 @@ fn only_the_shards_of_a_task_prepare_it() {
         assert_eq!(simulation.checker.lock().get_task_count(), task_count + 1);
     });
 }
+
+#[test]
+fn concurrent_feeds_that_create_indexes_are_prepared_on_the_shards_that_get_them() {
+    run_sharded_scenario!(|simulation, leader| {
+        let index_uids = ["new-1", "new-2", "new-3", "new-4"];
+        // The model counts one preparation for equal payloads, so their sizes differ.
+        let writes = index_uids.iter().zip(MEDIUM_BODY_BYTES..);
+        let responses = Vec::from_iter(
+            writes.map(|(uid, size)| simulation.send_index_write(leader, uid, size)),
+        );
+        let max_counts = std::cell::RefCell::new([0; 3]);
+        simulation.wait_until(|simulation| {
+            for (max_count, hosts) in max_counts.borrow_mut().iter_mut().zip(SHARD_HOSTS) {
+                let counts = hosts.map(|it| simulation.get_process(it).engine.count_preparations());
+                *max_count = counts.into_iter().fold(*max_count, usize::max);
+            }
+            responses.iter().all(|response| response.get().is_some())
+        });
+        let mut index_counts = [0; 3];
+        for uid in index_uids {
+            let shard = simulation.read_newest_state(|it| it.get_placement(uid)?.get_only_shard());
+            index_counts[shard.flatten().unwrap() as usize] += 1;
+        }
+        assert_eq!((max_counts.take(), index_counts), ([2, 1, 1], [2, 1, 1]));
+    });
+}

@@ -14,7 +14,8 @@ use lockstep_payload::{PayloadError, UploadDescriptor};
 use lockstep_runtime::{Lane, Priority, Request};
 use lockstep_tasks::PayloadStatus;
 use lockstep_types::{
-    EngineError, IndexOperation, PayloadId, PayloadRef, TaskUid, VerifiedPayload, WriteSet,
+    EngineError, IndexOperation, PayloadId, PayloadRef, Placement, TaskUid, VerifiedPayload,
+    WriteSet,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ struct Preparation {
     /// The last registered task, which may change the settings that the preparation depends on.
     preceding_task_uid: Option<TaskUid>,
     cost: TaskCost,
+    /// In a sharded cluster, that of the task's index, which may not exist yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    placement: Option<Placement>,
 }
 
 impl Request for Preparation {
@@ -168,7 +172,7 @@ impl Preparer {
     }
 
     async fn handle_preparation(self: Arc<Self>, request: Preparation) -> PreparationReply {
-        let Preparation { operation, payload, preceding_task_uid, cost } = request;
+        let Preparation { operation, payload, preceding_task_uid, cost, placement } = request;
         if let Some(uid) = preceding_task_uid
             && !self.wait_for_preceding_task(uid, cost == TaskCost::Large).await
         {
@@ -187,7 +191,8 @@ impl Preparer {
         let (crashes, session_nonce) = (self.crashes.clone(), self.state.get_session_nonce());
         // Writes may wait for it. The engine lowers the priority of most of its threads.
         let prepare = self.context.call_engine(Priority::Foreground, move |engine| {
-            let prepare_task = || engine.prepare_task(&operation, &content);
+            let prepare_task =
+                || engine.prepare_placed_task(&operation, &content, placement.as_ref());
             let result = crashes.run_attempt(content.hash, &operation, prepare_task);
             Ok(result.transpose()?.inspect(|()| crashes.clear_failures(content.hash, &operation)))
         });

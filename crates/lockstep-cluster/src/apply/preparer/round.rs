@@ -10,7 +10,7 @@ use lockstep_types::{ApiError, ErrorCode, IndexOperation, NodeId, PayloadRef};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Preparation, PreparationFailure, PreparationReply, Preparer, TaskCost};
-use crate::placement::Participants;
+use crate::placement::{Participants, find_placement, wait_for_placement};
 use crate::replica::join_member_names;
 
 /// How often the wait is reconsidered, since a dead replica's lease expires without an event.
@@ -83,10 +83,16 @@ impl Preparer {
         let deadline = Instant::now() + self.context.config.preparation_timeout;
         self.check_shards_are_available(operation)?;
         loop {
+            let placement = wait_for_placement(&self.context, operation).await;
             let preceding_task_uid =
                 self.context.consensus.read_state(|state| state.last_task_uid());
-            let request =
-                Preparation { operation: operation.clone(), payload, preceding_task_uid, cost };
+            let request = Preparation {
+                operation: operation.clone(),
+                payload,
+                preceding_task_uid,
+                cost,
+                placement,
+            };
             let Err(failure) = self.run_round(&request, deadline).await else { return Ok(()) };
             self.check_shards_are_available(operation)?;
             match failure {
@@ -102,7 +108,7 @@ impl Preparer {
         self.context.consensus.read_state(|state| state.check_shards_are_available(operation, None))
     }
 
-    /// Fails once the replies leave no majority, or a shard is suspended.
+    /// Fails once the replies leave no majority, a shard is suspended, or the placement changes.
     async fn run_round(
         &self,
         request: &Preparation,
@@ -125,6 +131,9 @@ impl Preparer {
         let (mut replies, is_large) = (Replies::new(), request.cost == TaskCost::Large);
         loop {
             self.check_shards_are_available(&request.operation).map_err(|_| None)?;
+            if find_placement(&self.context, &request.operation) != request.placement {
+                return Err(None);
+            }
             let mut holders = self.leases.list_other_holders();
             holders.extend(self.leases.is_fresh().then_some(view.node_id));
             let pending = BTreeSet::from_iter(

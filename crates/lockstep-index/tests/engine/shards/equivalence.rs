@@ -195,7 +195,11 @@ impl Simulation {
             self.select_new_placements();
             for engine in &self.shards.engines {
                 for task in tasks.iter().take(8).filter(|_| self.random.random_bool(0.15)) {
-                    engine.prepare_task(&task.operation, &task.create_payload()).unwrap();
+                    // A later batch selects another placement, which invalidates the preparation.
+                    let uid = task.operation.index_uid();
+                    let placement = uid.and_then(|uid| self.shards.new_placements.get(uid));
+                    let payload = task.create_payload();
+                    engine.prepare_placed_task(&task.operation, &payload, placement).unwrap();
                 }
                 if self.random.random_bool(0.3) {
                     engine.refresh_preparations().unwrap();
