@@ -5,15 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_runtime::Priority;
-use lockstep_tasks::{Command, DecideBatch, Reply, ReviseTask, TaskState};
+use lockstep_tasks::{Command, DecideBatch, MAX_BATCH_TASK_COUNT, Reply, ReviseTask, TaskState};
 use lockstep_types::{EngineError, ShardId, ShardReport, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::table::{Action, CHECK_INTERVAL, DecisionTable, MemberReport};
 use crate::consensus::ClusterView;
 use crate::replica::{BatchRevision, ReplicaContext};
+
+/// Every member receives, stages and reports each decision. In a large cluster decisions are therefore
+/// this far apart for each member, and the tasks that arrive meanwhile share the next batch.
+const DECISION_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(250);
+const MAX_DECISION_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(crate) struct BatchDecider {
     context: Arc<ReplicaContext>,
@@ -68,6 +73,7 @@ impl BatchDecider {
     pub async fn run(self: Arc<Self>) {
         let consensus = &self.context.consensus;
         let (mut view, mut applied) = (consensus.watch_view(), consensus.watch_applied());
+        let mut last_decision_at = None;
         loop {
             let Some(term) = view.borrow_and_update().get_leading_term() else {
                 match view.changed().await {
@@ -81,7 +87,7 @@ impl BatchDecider {
                 consensus.read_state(|state| table.plan_action(state, now))
             };
             if is_active && let Some(action) = self.with_table(term, plan_action).flatten() {
-                if !self.execute_action(term, action).await {
+                if !self.execute_action(term, action, &mut last_decision_at).await {
                     sleep(CHECK_INTERVAL).await;
                 }
                 continue;
@@ -97,7 +103,12 @@ impl BatchDecider {
     }
 
     /// Returns whether the action's entry was applied.
-    async fn execute_action(&self, term: u64, action: Action) -> bool {
+    async fn execute_action(
+        &self,
+        term: u64,
+        action: Action,
+        last_decision_at: &mut Option<Instant>,
+    ) -> bool {
         let command = match action {
             Action::Combine(batch, reports) => {
                 self.combine_reports(batch, reports).await.map_err(|error| error.to_string())
@@ -112,6 +123,12 @@ impl BatchDecider {
                 Ok(Command::ResumeShard { shard })
             }
         };
+        if let Ok(Command::DecideBatch(_)) = command {
+            if let Some(time) = *last_decision_at {
+                self.wait_for_decision_interval(time).await;
+            }
+            *last_decision_at = Some(Instant::now());
+        }
         let error = match command {
             Ok(command) => match self.context.consensus.propose(term, command).await {
                 Ok(applied) => match applied.reply {
@@ -125,6 +142,19 @@ impl BatchDecider {
         tracing::error!(error, "the shards' reports give no decision; their tasks will be aborted");
         self.with_table(term, |table, _| table.mark_undecidable());
         false
+    }
+
+    /// A backlog of a full batch does not wait.
+    async fn wait_for_decision_interval(&self, last_decision_at: Instant) {
+        let (consensus, view) = (&self.context.consensus, self.context.consensus.get_view());
+        let interval = DECISION_INTERVAL_PER_MEMBER * view.members.len() as u32;
+        let due_at = last_decision_at + interval.min(MAX_DECISION_INTERVAL);
+        if view.is_large()
+            && Instant::now() < due_at
+            && consensus.read_state(TaskState::count_unbatched_tasks) < MAX_BATCH_TASK_COUNT
+        {
+            sleep_until(due_at).await;
+        }
     }
 
     async fn combine_reports(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_types::{
     ApiError, AppliedPosition, BatchDecision, BatchResult, BatchUid, ErrorCode, IndexOperation,
-    ShardContext, ShardId, TaskOutcome, TaskUid,
+    NodeId, ShardContext, ShardId, TaskOutcome, TaskUid,
 };
 
 use crate::{
@@ -44,6 +44,16 @@ impl TaskState {
         self.get_replay_tasks(batch)
             .flat_map(|task| task.shards.iter().flatten().copied())
             .collect()
+    }
+
+    /// Returns the members that report on the undecided batch.
+    pub fn list_computing_node_ids(&self) -> BTreeSet<NodeId> {
+        let Some((batch, _)) = self.get_undecided_batch() else { return BTreeSet::new() };
+        // The members of a pending split's target are still in its source, which is involved too.
+        let shards = self.list_batch_shards(batch);
+        (self.header.layout).list_node_ids(|name| {
+            self.get_member_shard(name).is_some_and(|it| shards.contains(&it))
+        })
     }
 
     /// `shard` is the replica's shard after `batch`. Returns `None` if `batch` has no decision step.

@@ -169,7 +169,7 @@ impl Replicator {
         let client = &*self;
         let requests = stream::unfold(requests.boxed(), move |mut requests| async move {
             let request = match client.next_heartbeat_at.is_none() && client.is_read_replica() {
-                true => client.pacer.take_request(&mut requests).await,
+                true => client.pacer.take_request(client.peer.id, &mut requests).await,
                 false => requests.next().await,
             };
             Some((request?, requests))
