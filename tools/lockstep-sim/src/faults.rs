@@ -116,6 +116,11 @@ impl FaultInjector {
 
     /// Stops every member of a shard without voters until the next healing, and returns that shard.
     pub fn stop_whole_shard(&mut self, simulation: &mut Simulation) -> Option<ShardId> {
+        // The only voter waits by design for every node in its `--join` while its disk is unverified.
+        let voter_indexes = simulation.checker.lock().list_voter_hosts();
+        if voter_indexes.len() == 1 {
+            wait_until_verified(simulation, voter_indexes);
+        }
         let random = simulation.random.clone();
         let shard =
             Some(random.choose_item(&simulation.list_shards())).filter(|it| *it != FIRST_SHARD)?;
@@ -183,14 +188,7 @@ impl FaultInjector {
             .then_some(())?;
         simulation.checker.lock().list_voter_hosts().first()?;
         // A bare majority waits by design while one of its disks is unverified.
-        let is_verified = |host: &Host| {
-            host.get_node().is_some_and(|node| node.consensus().get_quorum_status().is_verified)
-        };
-        let deadline = simulation.now + VERIFICATION_TIMEOUT;
-        while !simulation.hosts.iter().all(is_verified) {
-            assert!(simulation.now < deadline, "liveness: a disk is unverified after healing");
-            simulation.run_steps(STEP_DURATION, |_| {});
-        }
+        wait_until_verified(simulation, (0..host_count).collect());
         simulation.checker.lock().fail_task_refusal = None;
         let minority: Vec<_> =
             (0..(host_count - 1) / 2).map(|_| choose_target(simulation)).collect();
@@ -474,6 +472,17 @@ fn resume_host(host: &mut Host, now: Duration) {
         process.skipped_time = process.skipped_time.saturating_sub(remaining_pause);
     }
     host.resume_at = now;
+}
+
+fn wait_until_verified(simulation: &mut Simulation, host_indexes: BTreeSet<usize>) {
+    let is_verified = |host: &Host| {
+        host.get_node().is_some_and(|node| node.consensus().get_quorum_status().is_verified)
+    };
+    let deadline = simulation.now + VERIFICATION_TIMEOUT;
+    while !host_indexes.iter().all(|index| is_verified(&simulation.hosts[*index])) {
+        assert!(simulation.now < deadline, "liveness: a disk is unverified after healing");
+        simulation.run_steps(STEP_DURATION, |_| {});
+    }
 }
 
 fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
