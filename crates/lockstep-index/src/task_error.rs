@@ -32,6 +32,8 @@ pub(crate) struct Rejection {
 /// with the lowest step and message, which is the one that the whole index gives.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum FailureStep {
+    /// The first error in the payload. Only the partitions that own an invalid document may find it.
+    Payload,
     /// A check that reads no single document, and so fails alike on every partition.
     Task,
     /// A check of the stored document with this sequence.

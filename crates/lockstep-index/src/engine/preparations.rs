@@ -223,6 +223,7 @@ mod tests {
                     rules: crate::migration::TaskRules::predict_next(None),
                     primary_key: None,
                     version_attribute: None,
+                    partition: None,
                     error,
                 }))
             };

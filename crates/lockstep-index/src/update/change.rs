@@ -79,7 +79,11 @@ impl DocumentChange {
                     DocumentPayload::split_with_rules(*format, payload.bytes.clone(), csv_rules)?;
                 let key = select_primary_key(index, primary_key.as_deref(), &documents)?
                     .unwrap_or_default();
-                let keyed = KeyedPayload::new(documents, key, versions.attribute.as_deref())?;
+                let partition = (index.get_partition()).filter(|_| {
+                    may_skip_foreign_rows(index, *format, primary_key.as_deref(), &key)
+                });
+                let keyed =
+                    KeyedPayload::new(documents, key, versions.attribute.as_deref(), partition)?;
                 row_versions = keyed.versions;
                 let upload = Upload {
                     payload: keyed,
@@ -106,6 +110,9 @@ impl DocumentChange {
 
     fn list_own_rows(&self, partition: &Partition) -> Vec<u32> {
         let rows = self.list_rows();
+        if self.get_upload().is_some_and(|upload| upload.payload.is_partial) {
+            return rows.into_owned();
+        }
         let Ok(chunks) = map_in_parallel(rows.chunks(OWNER_CHUNK_LENGTH).collect(), |rows| {
             let converter = &mut RecordConverter::default();
             let is_own = |&row: &u32| partition.owns_id(self.read_id(row, converter));
@@ -119,8 +126,11 @@ impl DocumentChange {
         self.versions.attribute == index.settings().version_attribute
             && self.partition.as_ref().map(|(partition, _)| partition) == index.get_partition()
             && self.get_upload().is_none_or(|Upload { payload, requested_primary_key, .. }| {
-                select_primary_key(index, requested_primary_key.as_deref(), &payload.documents)
-                    .is_ok_and(|key| key.unwrap_or_default() == payload.primary_key)
+                let (requested, key) = (requested_primary_key.as_deref(), &payload.primary_key);
+                select_primary_key(index, requested, &payload.documents)
+                    .is_ok_and(|selected| selected.unwrap_or_default() == *key)
+                    && (!payload.is_partial
+                        || may_skip_foreign_rows(index, payload.documents.format, requested, key))
             })
     }
 
@@ -251,6 +261,19 @@ impl Upload {
             DocumentFormat::Json | DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => Ok(()),
         }
     }
+}
+
+/// Whether a partition of `index` need not parse the documents of the others. It must for the checks
+/// of all versions, and of the ids under an inferred `primary_key`. Only JSON shows an id unparsed.
+fn may_skip_foreign_rows(
+    index: &IndexView,
+    format: DocumentFormat,
+    requested_key: Option<&str>,
+    primary_key: &str,
+) -> bool {
+    matches!(format, DocumentFormat::Json | DocumentFormat::Ndjson)
+        && index.settings().version_attribute.is_none()
+        && (index.primary_key().or(requested_key).is_some() || !requires_distinct_ids(primary_key))
 }
 
 /// Returns `None` only if there is no document to infer the primary key from.

@@ -11,6 +11,7 @@ use crate::payload::{
     DocumentPayload, RecordConverter, parse_json_payload, read_row_id_with_rules,
 };
 use crate::segment::hash_document_id;
+use crate::version::Partition;
 use crate::versioning::RowVersions;
 use crate::{escape_document_id, extract_document_id, parse_document_id, unescape_string};
 
@@ -22,6 +23,8 @@ const MIN_SHARDED_DOCUMENT_COUNT: usize = 1 << 14;
 pub(super) struct KeyedPayload {
     pub documents: DocumentPayload,
     pub primary_key: String,
+    /// Whether it lacks the documents of other partitions, which are then not validated.
+    pub is_partial: bool,
     /// The positions of the representatives, ascending.
     pub representatives: Vec<u32>,
     /// The short id hash and position of every document, in sorted shards.
@@ -34,30 +37,45 @@ pub(super) struct KeyedPayload {
 /// What one pass over some documents finds.
 #[derive(Default)]
 struct ChunkKeys {
-    hashes: Vec<u32>,
+    /// The short id hash and the position of each document.
+    entries: Vec<(u32, u32)>,
     versions: RowVersions,
 }
 
 impl KeyedPayload {
     /// Fails with the error of the first document that is malformed or has an invalid id or version.
+    /// With a `partition`, it may succeed if only documents of other partitions are invalid.
     pub fn new(
         mut documents: DocumentPayload,
         primary_key: String,
         version_attribute: Option<&str>,
+        partition: Option<&Partition>,
     ) -> Result<Self, ApiError> {
         let (format, rules) = (documents.format, documents.csv_rules);
-        let chunks = documents.convert_documents(|keys: &mut ChunkKeys, position, document| {
+        let read_keys = |keys: &mut ChunkKeys, position, document: &str| {
             let id = read_row_id_with_rules(format, document, &primary_key, rules)?;
-            keys.hashes.push(compute_short_hash(id));
+            keys.entries.push((compute_short_hash(id), position));
             keys.versions.add_row(version_attribute, position, document)
-        })?;
+        };
+        let own_chunks = partition.and_then(|partition| {
+            let foreign_flags =
+                documents.map_ids(&primary_key, |id| !partition.owns_id(id)).ok()?;
+            documents.convert_documents(foreign_flags.concat(), read_keys).ok()
+        });
+        let is_partial = own_chunks.is_some();
+        // After an error, all documents are read, because an earlier one may be invalid too.
+        let chunks =
+            own_chunks.map_or_else(|| documents.convert_documents(Vec::new(), read_keys), Ok)?;
         let versions =
             RowVersions::from_chunks(chunks.iter().map(|keys| keys.versions), &documents)?;
+        let entries = chunks.iter().flat_map(|keys| &keys.entries);
+        let representatives = Vec::from_iter(entries.map(|(_, position)| *position));
         let mut payload = Self {
-            positions_by_hash: sort_positions(&chunks, documents.document_count() as usize)?,
+            positions_by_hash: sort_positions(&chunks, representatives.len())?,
             documents,
             primary_key,
-            representatives: Vec::new(),
+            is_partial,
+            representatives,
             repeated_positions: HashMap::default(),
             versions,
         };
@@ -87,7 +105,6 @@ impl KeyedPayload {
             positions[1..].iter().for_each(|&position| is_repetition[position as usize] = true);
             self.repeated_positions.insert(positions[0], positions);
         }
-        self.representatives = Vec::from_iter(0..self.documents.document_count());
         self.representatives.retain(|&position| !is_repetition[position as usize]);
         Ok(())
     }
@@ -122,7 +139,7 @@ fn sort_positions(
     let shard_count = if document_count < MIN_SHARDED_DOCUMENT_COUNT { 1 } else { SHARD_COUNT };
     let create_shard = |_| Vec::with_capacity(document_count / shard_count * 33 / 32);
     let mut shards = Vec::from_iter((0..shard_count).map(create_shard));
-    for (&hash, position) in chunks.iter().flat_map(|keys| &keys.hashes).zip(0..) {
+    for &(hash, position) in chunks.iter().flat_map(|keys| &keys.entries) {
         shards[select_shard(hash, shard_count)].push((hash, position));
     }
     map_in_parallel(shards, |mut entries: Vec<(u32, u32)>| {

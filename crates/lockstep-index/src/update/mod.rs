@@ -31,7 +31,7 @@ pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;
 use crate::storage::FileStore;
-use crate::task_error::{Rejection, TaskError, add_index_context, split_error};
+use crate::task_error::{FailureStep, Rejection, TaskError, add_index_context, split_error};
 use crate::versioning::{clear_versions, restore_versions, select_version_rules};
 use crate::{IndexView, SettingsPatch, Version};
 
@@ -189,12 +189,14 @@ impl<'a> TaskApplier<'a> {
                     Some(write::apply_change(files, index, change, task.enqueued_at))
                 }
                 Some(invalid @ Preparation::InvalidPayload { error, .. }) => {
-                    invalid.is_valid_for(index).then(|| Err(error.clone().into()))
+                    let reject = || FailureStep::Payload.reject(error.clone()).into();
+                    invalid.is_valid_for(index).then(|| Err(reject()))
                 }
                 _ => None,
             };
             prepared_result.unwrap_or_else(|| {
-                let change = DocumentChange::parse(operation, payload, index, rules)?;
+                let change = DocumentChange::parse(operation, payload, index, rules)
+                    .map_err(|error| FailureStep::Payload.reject(error))?;
                 write::apply_change(files, index, &change, task.enqueued_at)
             })
         })

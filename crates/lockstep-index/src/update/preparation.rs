@@ -18,6 +18,7 @@ use crate::payload::{DocumentPayload, RecordConverter};
 use crate::segment::hash_document_id;
 use crate::storage::FileStore;
 use crate::task_error::split_error;
+use crate::version::Partition;
 use crate::versioning::{WriteVersion, parse_version, read_version};
 use crate::{IndexView, Settings, SettingsPatch, Version, extract_document_id, iterate_fields};
 
@@ -52,12 +53,13 @@ pub(crate) enum Preparation {
     Change(Box<PreparedChange>),
     /// The change fails a check of the whole index, or needs the time of its task.
     Parsed(Arc<DocumentChange>),
-    /// The payload is invalid under this primary key, kind of index and `versionAttribute`.
+    /// The payload is invalid under this primary key, kind of index, `versionAttribute` and partition.
     InvalidPayload {
         rules: TaskRules,
         primary_key: Option<String>,
         is_price_index: bool,
         version_attribute: Option<String>,
+        partition: Option<Partition>,
         error: ApiError,
     },
     Settings(Box<PreparedSettings>),
@@ -81,8 +83,15 @@ impl Preparation {
             Self::Parsed(change) => {
                 change.is_parsed_for(index) && !PreparedChange::is_possible(change, index)
             }
-            Self::InvalidPayload { primary_key, is_price_index, version_attribute, .. } => {
+            Self::InvalidPayload {
+                primary_key,
+                is_price_index,
+                version_attribute,
+                partition,
+                ..
+            } => {
                 primary_key.as_deref() == index.primary_key()
+                    && partition.as_ref() == index.get_partition()
                     && *is_price_index == index.settings().price_list_format.is_some()
                     && *version_attribute == index.settings().version_attribute
             }
@@ -162,6 +171,7 @@ pub(crate) fn prepare_task(
             primary_key: index.metadata.primary_key.clone(),
             is_price_index: index.settings().price_list_format.is_some(),
             version_attribute: index.settings().version_attribute.clone(),
+            partition: index.get_partition().cloned(),
             error,
         }),
     })

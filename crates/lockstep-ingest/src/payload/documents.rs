@@ -50,6 +50,8 @@ pub struct DocumentPayload {
     csv_header: Option<CsvHeader>,
     /// Empty until `convert_documents`.
     converted_chunks: Vec<ConvertedChunk>,
+    /// By position, whether `convert_documents` has skipped the document. Empty if it skipped none.
+    skipped_flags: Vec<bool>,
 }
 
 impl DocumentPayload {
@@ -93,6 +95,7 @@ impl DocumentPayload {
             records,
             csv_header,
             converted_chunks: Vec::new(),
+            skipped_flags: Vec::new(),
         })
     }
 
@@ -106,13 +109,27 @@ impl DocumentPayload {
         &self,
         visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
     ) -> Result<Vec<State>, ApiError> {
+        self.visit_positions(&[], |state, position, document| {
+            document.map_or(Ok(()), |document| visit(state, position, document))
+        })
+    }
+
+    /// Like `visit_documents`, but passes `None` for a position that is set in `skipped_flags`.
+    fn visit_positions<State: Default + Send>(
+        &self,
+        skipped_flags: &[bool],
+        visit: impl Fn(&mut State, u32, Option<&str>) -> Result<(), ApiError> + Sync,
+    ) -> Result<Vec<State>, ApiError> {
+        let is_read = |position: u32| skipped_flags.get(position as usize) != Some(&true);
         let visit_chunk = |positions: Range<u32>| {
             let (converter, mut state) = (&mut RecordConverter::default(), State::default());
             for position in positions {
                 yield_periodically(position as usize);
-                self.prefetch_record(position + PREFETCH_DISTANCE);
-                let document =
-                    self.read_document(position, converter).map_err(|error| (None, error))?;
+                if is_read(position + PREFETCH_DISTANCE) {
+                    self.prefetch_record(position + PREFETCH_DISTANCE);
+                }
+                let document = is_read(position).then(|| self.read_document(position, converter));
+                let document = document.transpose().map_err(|error| (None, error))?;
                 visit(&mut state, position, document).map_err(|error| (Some(position), error))?;
             }
             Ok(state)
@@ -157,19 +174,24 @@ impl DocumentPayload {
         })
     }
 
-    /// Like `visit_documents`, and retains the converted documents for later reads.
+    /// Like `visit_documents`, and retains the converted documents for later reads. It neither
+    /// reads nor visits a position that is set in `skipped_flags`, which may be empty.
     pub fn convert_documents<State: Default + Send>(
         &mut self,
+        skipped_flags: Vec<bool>,
         visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
     ) -> Result<Vec<State>, ApiError> {
         let retained_bytes = AtomicUsize::new(0);
-        let chunks = self.visit_documents(
+        let chunks = self.visit_positions(
+            &skipped_flags,
             |(chunk, state): &mut (ConvertedChunk, State), position, document| {
                 if position.is_multiple_of(CHUNK_LENGTH) {
                     chunk.is_full = retained_bytes.load(Ordering::Relaxed) >= MAX_RETAINED_BYTES;
                 }
                 if !chunk.is_full {
-                    if !std::ptr::eq(document.as_bytes(), self.get_record(position)) {
+                    if let Some(document) = document
+                        && !std::ptr::eq(document.as_bytes(), self.get_record(position))
+                    {
                         chunk.text.push_str(document);
                     }
                     chunk.ends.push(chunk.text.len() as u32);
@@ -179,9 +201,10 @@ impl DocumentPayload {
                     chunk.text.shrink_to_fit();
                     retained_bytes.fetch_add(chunk.text.len(), Ordering::Relaxed);
                 }
-                visit(state, position, document)
+                document.map_or(Ok(()), |document| visit(state, position, document))
             },
         )?;
+        self.skipped_flags = skipped_flags;
         let states: Vec<_>;
         (self.converted_chunks, states) = chunks.into_iter().unzip();
         Ok(states)
@@ -201,6 +224,7 @@ impl DocumentPayload {
         let (&end, earlier_ends) =
             chunk.ends.get(..=(position % CHUNK_LENGTH) as usize)?.split_last()?;
         match earlier_ends.last().copied().unwrap_or(0) {
+            _ if self.skipped_flags.get(position as usize) == Some(&true) => None,
             start if start == end => decode_utf8(self.get_record(position)).ok(),
             start => chunk.text.get(start as usize..end as usize),
         }

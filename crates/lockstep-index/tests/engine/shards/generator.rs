@@ -103,7 +103,14 @@ impl GlobalTaskGenerator<'_> {
             (DocumentFormat::Csv { delimiter: None }, self.generate_csv(row_count))
         } else {
             let rows = (0..row_count).map(|_| self.generate_document(version_probability));
-            let rows = Value::from_iter(rows);
+            let rows = Value::from_iter(rows).to_string();
+            // Only the partition of a malformed document, or of one that is not canonical, parses it.
+            let replacement =
+                self.choose(&[r#""name":tru,"x":"#, r#" "name" : "#, r#" "name" : "#]);
+            let rows = match self.random.random_bool(0.3) {
+                true => rows.replace(r#""name":"#, replacement),
+                false => rows,
+            };
             let padding = " ".repeat(if self.random.random_bool(0.2) { PADDING_BYTES } else { 0 });
             (DocumentFormat::Json, format!("{rows}{padding}"))
         };
