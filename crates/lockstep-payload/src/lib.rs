@@ -38,6 +38,7 @@ use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef,
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 pub use upload::{RecipientIds, Upload, UploadDescriptor};
 
 const CONCURRENT_DELETIONS: usize = 8;
@@ -152,6 +153,8 @@ struct StoreState {
     is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
     is_catching_up: watch::Sender<bool>,
     sent_bytes: AtomicU64,
+    /// Until then, this node joins uploads as a slow member.
+    slow_until: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -196,6 +199,7 @@ impl PayloadStore {
             is_obsolete: RwLock::new(Arc::new(|_| false)),
             is_catching_up: watch::Sender::new(false),
             sent_bytes: AtomicU64::new(0),
+            slow_until: Instant::now().into(),
         };
         let store = Self { state: Arc::new(state) };
         services::register_services(&store);

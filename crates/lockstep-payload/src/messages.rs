@@ -49,16 +49,25 @@ pub(crate) struct LocateChunk {
     pub is_voter: bool,
     /// Whether the first relay has failed to deliver the chunk.
     pub is_retry: bool,
+    /// The caller has every chunk below this offset.
+    #[serde(default)]
+    pub received_bytes: Option<u64>,
+    /// Whether the caller was recently slow in an upload.
+    #[serde(default)]
+    pub was_slow: bool,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ChunkLocation {
     /// Of the whole run, and 0 past the end of the upload.
     pub length: u32,
     /// `None` for the origin.
     pub relay_address: Option<String>,
-    /// The count of non-voters through which the chunk passes first.
+    /// The count of members through which the chunk has yet to pass.
     pub depth: u32,
+    /// Whether the caller has repeatedly been slow in this upload.
+    #[serde(default)]
+    pub is_slow: bool,
 }
 
 /// Fails once the origin has released the upload.

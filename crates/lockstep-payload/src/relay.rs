@@ -36,10 +36,12 @@ const NON_VOTER_RUN_CHUNK_COUNT: u32 = 8;
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(200);
 /// A relay may take this many times as long as the last read from the origin.
 const RELAY_TIMEOUT_FACTOR: u32 = 3;
+/// For this long after it was slow, a member joins uploads at the end of their chain.
+const SLOW_MEMBER_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) struct StagedUpload {
     pub file: Arc<StagedFile>,
-    /// `None` except on the origin. It is marked as changed whenever a voter asks for a chunk.
+    /// `None` except on the origin. It is marked as changed whenever a member joins.
     tracker: Option<watch::Sender<Tracker>>,
     /// When a member last asked the origin for a chunk.
     pub last_read_at: Mutex<Instant>,
@@ -200,13 +202,18 @@ impl UploadCopy {
             relay_address,
             is_voter,
             is_retry,
+            was_slow: Instant::now() < *self.store.state.slow_until.lock(),
+            received_bytes: Some(self.upload.file.get_written_bytes()),
         };
         loop {
             let (started_at, timeout) = (Instant::now(), self.store.state.config.call_timeout);
             if let Some(location) =
                 call_peer(&self.store, origin_address, &request, timeout).await?
             {
-                self.window.record_location(started_at.elapsed(), location.depth, chunk_count);
+                self.window.record_location(started_at.elapsed(), chunk_count);
+                if location.is_slow {
+                    *self.store.state.slow_until.lock() = Instant::now() + SLOW_MEMBER_DURATION;
+                }
                 return Ok(location);
             }
         }
@@ -214,7 +221,7 @@ impl UploadCopy {
 
     async fn locate_chunk(&self, offset: u64) -> Result<ChunkLocation, PayloadError> {
         let chunk_bytes = self.announcement.chunk_bytes;
-        // The first chunks order the members by speed, before a whole run depends on one relay.
+        // A short upload does not wait for a whole run.
         let is_first_run = offset < u64::from(chunk_bytes * NON_VOTER_RUN_CHUNK_COUNT);
         let chunk_count = if self.is_voter || is_first_run { 1 } else { NON_VOTER_RUN_CHUNK_COUNT };
         let run_bytes = u64::from(chunk_bytes * chunk_count);
@@ -238,7 +245,7 @@ impl UploadCopy {
         let source = ChunkSource::Upload(self.announcement.upload_id);
         let read = ReadChunk { source, offset, length: location.length };
         let mut chunk = self.read_from_relay(&location, &read).await;
-        // The non-voters are too many for the origin, so they first try a voter.
+        // The non-voters are too many for the origin, so they first try another member.
         if chunk.is_none() && location.relay_address.is_some() && !self.is_voter {
             chunk = self.read_from_relay(&self.locate_run(offset, 1, true).await?, &read).await;
         }
@@ -267,7 +274,7 @@ impl UploadCopy {
 }
 
 /// The count of chunks that a transfer has in flight. It grows with the time that a chunk is in
-/// flight apart from its transmission: with the round trip, and with the depth in the relay tree.
+/// flight apart from its transmission: with the round trip, and with the length of a run.
 #[derive(Default)]
 pub(crate) struct Window {
     /// The shortest round trip, and the chunks that the last location adds to the window.
@@ -275,9 +282,9 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    fn record_location(&self, round_trip: Duration, depth: u32, run_chunk_count: u32) {
+    fn record_location(&self, round_trip: Duration, run_chunk_count: u32) {
         // The first chunk of a run waits for its last.
-        let extra_count = 3 * depth + 2 * (run_chunk_count - 1);
+        let extra_count = 2 * (run_chunk_count - 1);
         let mut path = self.path.lock();
         *path =
             Some((path.map_or(round_trip, |(shortest, _)| shortest.min(round_trip)), extra_count));

@@ -30,8 +30,6 @@ const MAX_BUFFERED_PAUSE: Duration = Duration::from_millis(50);
 
 /// How long a non-voter waits for a voter to relay a chunk, before it reads from the origin.
 const FIRST_VOTER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long it then waits for the other voters, which may be slow or dead.
-const LAST_VOTER_TIMEOUT: Duration = Duration::from_millis(15);
 
 /// Names a staged body to any node. Holds the bytes of a small body; cheap to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +111,8 @@ impl PayloadStore {
             expected_bytes,
             self.state.files.get_upload_reserve(may_use_reserve),
         );
-        let tracker = watch::Sender::new(Tracker::default());
+        let tracker =
+            watch::Sender::new(Tracker::new(config.chunk_bytes, expected_bytes, Instant::now()));
         let upload = StagedUpload::new(&writer, Some(tracker));
         let release = self.publish_upload(&announcement, upload.clone(), &recipient_ids);
         while !chunk.is_empty() {
@@ -217,32 +216,27 @@ impl PayloadStore {
         let config = &self.state.config;
         let upload = get_upload(self, request.upload_id)?;
         let tracker = upload.get_tracker()?;
+        tracker.send_if_modified(|tracker| {
+            tracker.record_progress(&request, upload.file.get_written_bytes(), Instant::now())
+        });
         let chunk_bytes = config.chunk_bytes as u32;
         let range = upload
             .file
             .wait_for_range(request.offset, chunk_bytes.saturating_mul(request.chunk_count));
         let Ok(length) = timeout(config.get_poll_interval(), range).await else { return Ok(None) };
-        let mut location = ChunkLocation { length: length?, relay_address: None, depth: 0 };
+        let mut location = ChunkLocation { length: length?, ..ChunkLocation::default() };
         if location.length == 0 {
             return Ok(Some(location));
         }
-        if !request.is_voter {
-            // The last voter of the chain is the one whose link is not yet in use.
-            let voter_count = self.get_members().list_voter_peers().count();
-            let mut readers = tracker.subscribe();
-            for (count, max_wait) in [(1, FIRST_VOTER_TIMEOUT), (voter_count, LAST_VOTER_TIMEOUT)] {
-                let count = count.min(voter_count);
-                let voters =
-                    readers.wait_for(|readers| readers.count_voters(request.offset) >= count);
-                drop(timeout(max_wait, voters).await);
-            }
+        if !request.is_voter && self.get_members().list_voter_peers().next().is_some() {
+            drop(
+                timeout(FIRST_VOTER_TIMEOUT, tracker.subscribe().wait_for(Tracker::has_voter))
+                    .await,
+            );
         }
-        // Only a voter's request wakes the waiting ones, or each chunk would wake them all repeatedly.
         tracker.send_if_modified(|tracker| {
-            let is_first_window = request.offset < self.get_window_bytes();
-            (location.relay_address, location.depth) =
-                tracker.select_relay(&request, is_first_window);
-            request.is_voter
+            location = tracker.locate_run(&request, location.length);
+            false
         });
         *upload.last_read_at.lock() = Instant::now();
         Ok(Some(location))

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,21 @@ use tokio::time::{Instant, sleep, sleep_until};
 const SCALE: usize = 256;
 const VOTER_COUNT: u64 = 5;
 const PAYLOAD_BYTES: usize = 150_000_000;
-const CLIENT_BYTES_PER_SECOND: f64 = 60e6;
 const LINK_BYTES_PER_SECOND: f64 = 107e6;
+
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    member_count: u64,
+    round_trip_ms: u64,
+    client_bytes_per_second: f64,
+    /// The addresses of the members whose links are `slow_factor` times slower, in both directions.
+    slow_addresses: &'static [&'static str],
+    slow_factor: u32,
+    /// Before this time, their links have the full rate.
+    slow_from_ms: u64,
+    /// Each goes to another member. The last one is measured.
+    upload_count: u64,
+}
 
 struct InlineExecutor;
 
@@ -41,21 +55,27 @@ struct Host {
 struct ModelNetwork {
     address: String,
     hosts: Arc<Mutex<BTreeMap<String, Host>>>,
-    round_trip: Duration,
-    /// The address of a member whose link has a fortieth of the rate, in both directions.
-    slow_address: Option<&'static str>,
+    scenario: Scenario,
+    created_at: Instant,
 }
 
 #[async_trait::async_trait]
 impl Network for ModelNetwork {
     async fn call(&self, address: &str, lane: Lane, request: Bytes) -> Result<Bytes, NetworkError> {
-        sleep(self.round_trip / 2).await;
+        let Scenario { round_trip_ms, slow_addresses, slow_factor, slow_from_ms, .. } =
+            self.scenario;
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let is_slow = |address: &str| {
+            slow_addresses.contains(&address)
+                && self.created_at.elapsed() >= Duration::from_millis(slow_from_ms)
+        };
+        sleep(round_trip / 2).await;
         let handler = self.hosts.lock()[address].handler.clone();
         let response = tokio::spawn(handler.handle_request(request)).await.unwrap();
         let size_bytes = if lane.carries_chunks() { response.len() * SCALE } else { 0 };
         let duration = Duration::from_secs_f64(size_bytes as f64 / LINK_BYTES_PER_SECOND);
         let occupy_link = |address: &str| {
-            let duration = duration * if Some(address) == self.slow_address { 40 } else { 1 };
+            let duration = duration * if is_slow(address) { slow_factor } else { 1 };
             let mut hosts = self.hosts.lock();
             let idle_at = &mut hosts.get_mut(address).unwrap().idle_at;
             *idle_at = Instant::now().max(*idle_at) + duration;
@@ -63,11 +83,11 @@ impl Network for ModelNetwork {
         };
         if size_bytes > 0 {
             sleep_until(occupy_link(address)).await;
-            if Some(&*self.address) == self.slow_address {
+            if is_slow(&self.address) {
                 sleep_until(occupy_link(&self.address)).await;
             }
         }
-        sleep(self.round_trip / 2).await;
+        sleep(round_trip / 2).await;
         Ok(response)
     }
 
@@ -76,14 +96,10 @@ impl Network for ModelNetwork {
     }
 }
 
-/// Uploads a payload to member 0. Returns the time until every member but the slow one holds it,
-/// over the time of the client's transfer, and the copies that member 0 has sent.
-async fn measure_upload(
-    member_count: u64,
-    round_trip_ms: u64,
-    slow_address: Option<&'static str>,
-) -> (f64, f64) {
-    let (root, hosts) = (tempfile::tempdir().unwrap(), Arc::default());
+/// Returns the members that are not slow.
+async fn open_stores(scenario: Scenario, root: &Path) -> Vec<PayloadStore> {
+    let Scenario { member_count, slow_addresses, .. } = scenario;
+    let hosts = Arc::default();
     let system_runtime = create_runtime(TcpListener::bind("127.0.0.1:0").unwrap(), None).unwrap();
     let addresses = BTreeMap::from_iter((0..member_count).map(|id| (id, id.to_string())));
     let defaults = PayloadConfig::default();
@@ -96,60 +112,116 @@ async fn measure_upload(
     };
     let mut stores = Vec::new();
     for (id, address) in &addresses {
-        let (hosts, round_trip) = (Arc::clone(&hosts), Duration::from_millis(round_trip_ms));
+        let (hosts, created_at) = (Arc::clone(&hosts), Instant::now());
         let network =
-            Arc::new(ModelNetwork { address: address.clone(), hosts, round_trip, slow_address });
+            Arc::new(ModelNetwork { address: address.clone(), hosts, scenario, created_at });
         let runtime =
             Runtime { network, executor: Arc::new(InlineExecutor), ..system_runtime.clone() };
         let endpoint = Endpoint::new(&runtime);
         endpoint.set_cluster_id(1);
-        let store =
-            PayloadStore::open(runtime, endpoint, root.path().join(address), config.clone())
-                .await
-                .unwrap();
+        let store = PayloadStore::open(runtime, endpoint, root.join(address), config.clone())
+            .await
+            .unwrap();
         store.set_members(*id, addresses.clone(), (0..VOTER_COUNT).collect());
-        stores.extend((Some(address.as_str()) != slow_address).then_some(store));
+        stores.extend((!slow_addresses.contains(&address.as_str())).then_some(store));
     }
+    stores
+}
 
-    let (started_at, id) = (Instant::now(), PayloadId { term: 1, sequence: 0 });
-    let client_duration = Duration::from_secs_f64(PAYLOAD_BYTES as f64 / CLIENT_BYTES_PER_SECOND);
+/// Uploads a payload to `stores[number]`. Returns the time until all `stores` hold it, over the time of
+/// one transfer, and the copies that the origin has sent.
+async fn measure_upload(scenario: Scenario, stores: &[PayloadStore], number: u64) -> (f64, f64) {
+    let (origin, client_bytes_per_second) =
+        (&stores[number as usize], scenario.client_bytes_per_second);
+    let (started_at, id) = (Instant::now(), PayloadId { term: 1, sequence: number });
+    let earlier_bytes = origin.get_usage().sent_bytes;
+    let client_duration = Duration::from_secs_f64(PAYLOAD_BYTES as f64 / client_bytes_per_second);
     let body = futures::stream::iter(1..=1000).then(|count| async move {
         sleep_until(started_at + client_duration * count / 1000).await;
         Ok(Bytes::from(vec![7; PAYLOAD_BYTES / SCALE / 1000]))
     });
-    let upload = stores[0].stage_upload(body, 0, false, None).await.unwrap();
+    let upload =
+        origin.stage_upload(body, (PAYLOAD_BYTES / SCALE) as u64, false, None).await.unwrap();
     let voters = [(0..VOTER_COUNT).collect()];
-    stores[0].store_on_majority(id, &upload.descriptor, &voters, false).await.unwrap();
+    origin.store_on_majority(id, &upload.descriptor, &voters, false).await.unwrap();
     let majority_duration = started_at.elapsed();
     while !stores.iter().all(|store| store.contains_payload(id)) {
         assert!(started_at.elapsed() < 100 * client_duration, "a member lacks the payload");
         sleep(Duration::from_millis(10)).await;
     }
-    let copy_count = stores[0].get_usage().sent_bytes as f64 / upload.descriptor.size_bytes as f64;
+    let copy_count = (origin.get_usage().sent_bytes - earlier_bytes) as f64
+        / upload.descriptor.size_bytes as f64;
     println!(
-        "{member_count} members, {round_trip_ms} ms, slow {slow_address:?}: majority {majority_duration:?}, all {:?}, {copy_count:.2} copies",
+        "{scenario:?}: majority {majority_duration:?}, all {:?}, {copy_count:.2} copies",
         started_at.elapsed()
     );
-    (started_at.elapsed().div_duration_f64(client_duration), copy_count)
+    let link_duration = Duration::from_secs_f64(PAYLOAD_BYTES as f64 / LINK_BYTES_PER_SECOND);
+    (started_at.elapsed().div_duration_f64(client_duration.max(link_duration)), copy_count)
+}
+
+const BASE: Scenario = Scenario {
+    member_count: 5,
+    round_trip_ms: 2,
+    client_bytes_per_second: 60e6,
+    slow_addresses: &[],
+    slow_factor: 40,
+    slow_from_ms: 0,
+    upload_count: 1,
+};
+
+async fn assert_max_ratios(scenarios: &[Scenario], max_duration_ratio: f64) {
+    let mut misses = Vec::new();
+    for scenario in scenarios {
+        let root = tempfile::tempdir().unwrap();
+        let stores = open_stores(*scenario, root.path()).await;
+        let (mut duration_ratio, mut copy_count) = (0.0, 0.0);
+        for number in 0..scenario.upload_count {
+            (duration_ratio, copy_count) = measure_upload(*scenario, &stores, number).await;
+        }
+        if duration_ratio > max_duration_ratio || copy_count > 1.5 {
+            misses.push(scenario);
+        }
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn payload_reaches_every_member_soon_after_its_upload_ends() {
-    let mut misses = Vec::new();
-    for (member_count, round_trip_ms, slow_address) in [
-        (5, 2, None),
-        (30, 2, None),
-        (100, 2, None),
-        (5, 50, None),
-        (5, 2, Some("2")),
-        (30, 2, Some("2")),
-        (30, 2, Some("6")),
-    ] {
-        let (duration_ratio, copy_count) =
-            measure_upload(member_count, round_trip_ms, slow_address).await;
-        if duration_ratio > 1.35 || copy_count > 1.5 {
-            misses.push((member_count, round_trip_ms, slow_address));
-        }
-    }
-    assert_eq!(misses, []);
+    let scenarios = [
+        BASE,
+        Scenario { member_count: 30, ..BASE },
+        Scenario { member_count: 100, ..BASE },
+        Scenario { round_trip_ms: 50, ..BASE },
+        Scenario { slow_addresses: &["2"], ..BASE },
+        Scenario { member_count: 30, slow_addresses: &["2"], ..BASE },
+        Scenario { member_count: 30, slow_addresses: &["6"], ..BASE },
+    ];
+    assert_max_ratios(&scenarios, 1.35).await;
+}
+
+const SATURATED: Scenario = Scenario {
+    client_bytes_per_second: LINK_BYTES_PER_SECOND,
+    slow_factor: 8,
+    slow_from_ms: 100,
+    ..BASE
+};
+
+#[tokio::test(start_paused = true)]
+async fn upload_at_the_link_rate_uses_every_link_and_passes_slow_relays() {
+    let scenarios = [
+        Scenario { member_count: 8, ..SATURATED },
+        Scenario { member_count: 29, ..SATURATED },
+        Scenario { client_bytes_per_second: 400e6, ..SATURATED },
+        Scenario { slow_addresses: &["1"], ..SATURATED },
+        Scenario { slow_addresses: &["2", "3"], upload_count: 2, ..SATURATED },
+    ];
+    assert_max_ratios(&scenarios, 1.5).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "it takes 10 s of CPU"]
+async fn long_chain_passes_several_slow_members() {
+    let slow_addresses = &["4", "5", "9", "20"];
+    let scenario = Scenario { member_count: 29, slow_addresses, upload_count: 3, ..SATURATED };
+    assert_max_ratios(&[scenario], 3.0).await;
 }
