@@ -185,6 +185,12 @@ impl Preparer {
             }
             Err(_) => return PreparationReply::Skipped,
         };
+        // The applier indexes a registered task itself, and may not find a preparation that begins now.
+        let status =
+            self.context.consensus.read_state(|state| state.get_payload_status(payload.id));
+        if matches!(status, PayloadStatus::Retained(_)) {
+            return PreparationReply::Skipped;
+        }
         // Recorded first, so that discarding an older payload with the same bytes spares it.
         let entry = (payload.id, content.clone());
         self.record_prepared_payload(&entry);
