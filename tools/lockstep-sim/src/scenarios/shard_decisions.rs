@@ -11,7 +11,6 @@ use lockstep_types::{Digest, ErrorCode, ShardId, TaskUid};
 use super::background_load::create_body;
 use super::client_operations::Response;
 use super::*;
-use crate::checker::Write;
 use crate::config::PAYLOAD_DIRECTORY;
 use crate::engine::{IndexFault, PANICKING_INDEX};
 use crate::sharded_workload::create_index_creation;
@@ -28,7 +27,9 @@ macro_rules! run_sharded_scenario {
     ($scenario:expr) => {
         run_cluster(3, |simulation, _, _| {
             simulation.add_shards(1..3);
-            INDEXES.iter().for_each(|(uid, shards)| simulation.create_index(uid, shards));
+            INDEXES.iter().for_each(|(uid, shards)| {
+                simulation.run_layout_task(create_index_creation(uid, shards))
+            });
             let scenario: fn(&mut Simulation, usize) = $scenario;
             scenario(simulation, simulation.find_leader().expect("a task has just finished"));
             simulation.verify_workload();
@@ -43,18 +44,6 @@ impl Simulation {
         }
         self.wait_until(|simulation| simulation.list_shards().len() == shards.end as usize);
         self.wait_until_fresh(&Vec::from_iter(0..self.hosts.len()));
-    }
-
-    fn create_index(&mut self, index_uid: &str, shards: &[ShardId]) {
-        let write_id = self.checker.lock().writes.add_write(|write_id| {
-            let custom_metadata = Some(write_id.to_string());
-            Write::new(
-                TaskRequest { custom_metadata, ..create_index_creation(index_uid, shards) },
-                None,
-            )
-        });
-        let task_uid = self.retry_write(0, write_id);
-        self.wait_until(|simulation| simulation.is_finished(0, task_uid));
     }
 
     fn send_index_write(&self, host: usize, index_uid: &str, body_bytes: usize) -> Response {

@@ -8,10 +8,11 @@ use lockstep_types::{ErrorCode, ShardId};
 
 use super::client_operations::SMALL_BYTES;
 use super::{run_cluster, run_configured_cluster};
+use crate::checker::Write;
 use crate::config::format_host_name;
 use crate::sharded_workload::create_index_creation;
 use crate::simulation::Simulation;
-use crate::workload::{create_document_write, start_request};
+use crate::workload::create_document_write;
 
 const VOTER_COUNT: usize = 3;
 /// The hosts of the first shard that a scenario adds.
@@ -48,9 +49,11 @@ impl Simulation {
         self.wait_for_truncation();
     }
 
-    fn run_layout_task(&mut self, request: TaskRequest) {
-        let uid = self.read_layout(TaskState::next_task_uid);
-        start_request(self, &self.hosts[0], request);
+    pub(super) fn run_layout_task(&mut self, request: TaskRequest) {
+        let write_id = self.checker.lock().writes.add_write(|write_id| {
+            Write::new(TaskRequest { custom_metadata: Some(write_id.to_string()), ..request }, None)
+        });
+        let uid = self.retry_write(0, write_id);
         self.wait_until(|simulation| simulation.is_finished(0, uid));
     }
 
