@@ -104,7 +104,7 @@ clock. It models no CPU time. Seconds until every healthy member has the payload
 | One chain, window of 6 | 2.54 | 2.64 | 3.84 | 10.01 | 2.63 |
 | Non-voters in a binary tree below the first voter that asks; the window grows with depth and round trip | 2.53 | 2.86 | 2.79 | 2.69 | 3.93 |
 | The same with relay timeouts that grow by a quarter for each level, not by a whole | 2.54 | 2.87 | 2.83 | 2.68 | 3.06 |
-| The tree below the last voter (current) | 2.54 | 2.58 | 2.60 | 2.69 | 3.11 |
+| The tree below the last voter (now only for short uploads) | 2.54 | 2.58 | 2.60 | 2.69 | 3.11 |
 
 The first tree was slower than the chain at 30 members, because the head of the voters' chain sent two
 copies. The tree remains worse than the chain when a slow member is an inner node for the first chunks.
@@ -116,6 +116,38 @@ many runnable threads as cores, so relays missed their timeouts.
 
 Small payloads went from the leader to every member. Now the leader sends them to the voters, which
 share the non-voters. A member that lacks one probes the voters first, not every member.
+
+## Uploads at the link's rate, and slow hosts
+
+Separate hosts showed two faults that the model above lacked, because its client used 56% of a link and its slow
+member was slow from the start. With links of 220-445 MB/s, an index of 8 partitions loaded at 120 MB/s. And one host
+with 20-55% steal held five replicas at 25-38 MB/s. The model reproduces both. Seconds until every healthy member has
+150 MB, with a limit of 1.40 s; a slow member has an eighth of the rate, shared by both directions, from 100 ms on:
+
+| Variant | 5 members | 8 | 29 | 5, one slow | 5, two slow | 29, four slow |
+| --- | --- | --- | --- | --- | --- | --- |
+| Voters in the order in which they ask, non-voters in a tree | 1.50 | 2.87 | 2.86 | 22.0 | 16.3 | 3.7 |
+| The earlier reader with the fewest unsent chunks, with a penalty for lag | 3.41 | 2.91 | 3.21 | 1.99 | 3.31 | 3.5 |
+| A chain in the order of asking. A slow member relays nothing, and waits for the others to ask | 1.50 | 2.78 | 2.83 | 1.53 | 3.30 | 19.2 |
+| An explicit chain. A member with a backlog and a low rate moves to its end | 1.49 | 1.51 | 1.60 | 4.47 | 10.8 | 18.1 |
+| The same, with a grace period after a change of relay, and ordered by the count of slow samples | 1.49 | 1.51 | 1.60 | 1.69 | 3.30 | 4.9 |
+| The same, and moved members skip slow relays (current) | 1.48 | 1.50 | 1.59 | 1.78 | 2.3 | 3.3-4.0 |
+| Its next uploads, which the slow members join at the end | | | | | 1.47 | 2.0-3.7 |
+
+Wrong guesses:
+
+- **"A slow member asks last."** Those behind it get each chunk after it, and so ask later still. The order never changes.
+- **"The least loaded relay balances the links."** A count of unsent chunks is bounded by the readers' windows, so it is
+  the same on a saturated link and on an idle one with a slow reader. Every penalty that passed a slow relay also drew
+  healthy members to the first one.
+- **"Whoever has a backlog and a low rate is slow."** So is its successor, until its reads from the old relay have ended.
+  Without a grace period the whole chain rotated, one member in each sample.
+- **"The client's rate is the standard."** A client can be faster than every link. It now counts only for the first member,
+  and only until two have been moved.
+
+A chain costs a hop for each member: with 100 members and the slower client it takes 2.91 s, and the tree 2.69 s. An upload
+below 1 MiB for each non-voter therefore keeps the tree. Several slow members in a long chain are found one after the other,
+each after its successor has drained a window of 5 MiB from it. Cancelling those reads would shorten that, and is not built.
 
 ## Reusing files
 

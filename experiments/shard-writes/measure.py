@@ -5,6 +5,8 @@ import http.client
 import json
 import os
 import random
+import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -117,8 +119,19 @@ class Cluster:
     def format_cpu_since(self, start_seconds, factor):
         seconds = [(new - old) * factor for old, new in zip(start_seconds, self.read_cpu_seconds())]
         voters, members = seconds[: self.options.voters], seconds[self.options.voters :] or [0]
-        text = " ".join(f"{it:.2f}" for it in sorted(voters, reverse=True))
-        return f"voters {text}; mean member {sum(members) / len(members):.2f}"
+        text = " ".join(f"{it:.1f}" for it in sorted(voters, reverse=True))
+        return f"voters {text}; member {sum(members) / len(members):.1f}"
+
+    def count_peer_segments(self):
+        """Returns the TCP segments with data that each voter has sent to and received from its peers."""
+        first, last = self.options.port + 100, self.options.port + 100 + len(self.shards)
+        ports = " or ".join(f"( {side} >= :{first} and {side} < :{last} )" for side in ("sport", "dport"))
+        lines = subprocess.check_output(["ss", "-HOtinp", ports], text=True).splitlines()
+        texts = (
+            " ".join(line for line in lines if f"pid={it.pid}," in line)
+            for it in self.processes[: self.options.voters]
+        )
+        return [sum(map(int, re.findall(r"data_segs_(?:in|out):(\d+)", text))) for text in texts]
 
     def run_hook(self):
         if self.options.hook:
@@ -201,12 +214,17 @@ def measure_small_writes(cluster, options):
     def count_batches():
         return cluster.send_request(0, "GET", "/batches?limit=1")[1]["results"][0]["uid"]
 
+    def count_segments_since(start_counts):
+        return max(new - old for old, new in zip(start_counts, cluster.count_peer_segments()))
+
+    time.sleep(1)
+    start_segments, start_cpu = cluster.count_peer_segments(), cluster.read_cpu_seconds()
     time.sleep(2)
-    start_cpu = cluster.read_cpu_seconds()
-    time.sleep(4)
-    print("idle CPU ms per s:", cluster.format_cpu_since(start_cpu, 250))
+    idle_cpu = cluster.format_cpu_since(start_cpu, 500)
+    print(f"idle, per s: {count_segments_since(start_segments) / 2:.0f} segments; CPU ms {idle_cpu}")
     for rate in options.rates:
         cluster.run_hook()
+        start_segments = cluster.count_peer_segments()
         start_count, start_cpu, start_time = count_batches(), cluster.read_cpu_seconds(), time.monotonic()
         with ThreadPoolExecutor(256) as pool:
             futures = []
@@ -215,11 +233,13 @@ def measure_small_writes(cluster, options):
                 futures.append(pool.submit(send_write, start_time + number / rate))
         results = [future.result() for future in futures]
         errors = [it for it in results if isinstance(it, str)]
+        assert len(errors) < len(results), set(errors)
         acknowledged, visible = zip(*(it for it in results if not isinstance(it, str)))
         batch_count = count_batches() - start_count
         print(
             f"{rate}/s: acknowledged ms {format_quantiles(acknowledged)}, visible {format_quantiles(visible)};",
-            f"{batch_count / options.seconds:.0f} batches/s; CPU ms per batch:",
+            f"{batch_count / options.seconds:.0f} batches/s, each",
+            f"{count_segments_since(start_segments) / batch_count:.0f} segments; CPU ms",
             f"{cluster.format_cpu_since(start_cpu, 1000 / batch_count)}; {len(errors)} errors {set(errors) or ''}",
         )
 
@@ -264,6 +284,7 @@ def main():
     parser.add_argument("--serve-flags", default="")
     parser.add_argument("--hook", help="a command that runs beside the load, with the nodes' pids")
     options = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     for shard_count in options.shards:
         with Cluster(options, shard_count) as cluster:
             print(f"{shard_count} shards, {len(cluster.shards)} nodes: ", end="", flush=True)
