@@ -25,6 +25,12 @@ pub(crate) trait DocumentSource: Sync {
     /// Appends the versions to store beside the JSON, which `SegmentView::get_versions` returns.
     fn append_versions(&self, _ordinal: u32, _buffers: &mut ReadBuffers, _output: &mut Vec<u8>) {}
 
+    /// Returns the segment and the ordinal of the document that `ordinal` replaces, which only saves
+    /// time. `ordinal` may be out of bounds.
+    fn find_replaced(&self, _ordinal: u32) -> Option<(&SegmentView, u32)> {
+        None
+    }
+
     /// Estimates how many documents have `size_bytes` of JSON. The result is at least 1.
     fn estimate_document_count(&self, size_bytes: usize) -> u32 {
         let ordinals = (0..self.document_count()).step_by(self.document_count() as usize / 256 + 7);

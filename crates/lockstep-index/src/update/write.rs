@@ -178,6 +178,11 @@ impl DocumentSource for ChangeSource<'_> {
         }
     }
 
+    fn find_replaced(&self, ordinal: u32) -> Option<(&SegmentView, u32)> {
+        let address = self.documents.get(ordinal as usize)?.get_address()?;
+        Some((&self.resolver.index.segments[address.segment_index], address.ordinal))
+    }
+
     fn append_versions(&self, ordinal: u32, buffers: &mut ReadBuffers, output: &mut Vec<u8>) {
         let document = &self.documents[ordinal as usize];
         if document.has_stamp {

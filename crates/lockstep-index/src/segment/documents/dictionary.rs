@@ -138,7 +138,7 @@ impl Dictionary {
     ///
     /// The lanes of the matcher start at arbitrary offsets. Two parses are equal from their first common
     /// token boundary, so only the few tokens before that are matched again.
-    fn parse_texts(&self, texts: &TextBatch, mut visit: impl FnMut(&[u16])) {
+    pub(super) fn parse_texts(&self, texts: &TextBatch, mut visit: impl FnMut(&[u16])) {
         let Some(&length) = texts.ends.last() else { return };
         let matcher = self.matcher.get_or_init(|| TokenMatcher::new(self.iterate_tokens()));
         let (mut text_ends, mut codes, mut rows) = (texts.ends.iter(), Vec::new(), Vec::new());
@@ -190,33 +190,37 @@ impl Dictionary {
         visit(&codes);
     }
 
-    /// Returns the compressed forms of `texts`, and the end of each.
-    pub(super) fn compress_texts(&self, texts: &TextBatch) -> (Vec<u8>, Vec<usize>) {
-        let (mut bytes, mut ends) = (Vec::with_capacity(texts.bytes.len() / 2), Vec::new());
-        self.parse_texts(texts, |codes| {
-            let end = bytes.len() + (codes.len() * self.code_bits).div_ceil(8);
-            // Eight codes fill whole bytes.
-            let (groups, rest) = codes.as_chunks::<8>();
-            let mut last_group = [0; 8];
-            last_group[..rest.len()].copy_from_slice(rest);
-            for group in groups.iter().chain([&last_group]) {
-                let [low, high] = [&group[..4], &group[4..]].map(|codes| {
-                    codes.iter().rfold(0, |bits, &code| bits << self.code_bits | u64::from(code))
-                });
-                let length = bytes.len() + self.code_bits;
-                let bits = u128::from(high) << (4 * self.code_bits % 64) | u128::from(low);
-                bytes.extend_from_slice(&bits.to_le_bytes());
-                bytes.truncate(length);
-            }
-            bytes.truncate(end);
-            ends.push(end);
-        });
-        (bytes, ends)
+    /// Appends the compressed form of the text of `codes`.
+    pub(super) fn pack_codes(&self, codes: &[u16], bytes: &mut Vec<u8>) {
+        let end = bytes.len() + (codes.len() * self.code_bits).div_ceil(8);
+        // Eight codes fill whole bytes.
+        let (groups, rest) = codes.as_chunks::<8>();
+        let mut last_group = [0; 8];
+        last_group[..rest.len()].copy_from_slice(rest);
+        for group in groups.iter().chain([&last_group]) {
+            let [low, high] = [&group[..4], &group[4..]].map(|codes| {
+                codes.iter().rfold(0, |bits, &code| bits << self.code_bits | u64::from(code))
+            });
+            let length = bytes.len() + self.code_bits;
+            let bits = u128::from(high) << (4 * self.code_bits % 64) | u128::from(low);
+            bytes.extend_from_slice(&bits.to_le_bytes());
+            bytes.truncate(length);
+        }
+        bytes.truncate(end);
+    }
+
+    #[inline(always)]
+    pub(super) fn get_token_length(&self, code: u16) -> usize {
+        self.token_lengths[usize::from(code)].into()
+    }
+
+    pub(super) fn get_token(&self, code: u16) -> &[u8] {
+        &self.tokens[usize::from(code)][..self.get_token_length(code)]
     }
 
     /// Calls `visit` with each of the codes in `bytes`.
     #[inline(always)]
-    fn visit_codes(&self, bytes: &[u8], visit: impl FnMut(u16)) {
+    pub(super) fn visit_codes(&self, bytes: &[u8], visit: impl FnMut(u16)) {
         visit_codes(bytes, self.code_bits, visit);
     }
 
@@ -245,6 +249,7 @@ fn serialize_tokens<'a>(tokens: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
 mod tests {
     use rand::prelude::*;
 
+    use super::super::revisions::RevisionBatch;
     use super::*;
 
     fn generate_text(random: &mut StdRng) -> Vec<u8> {
@@ -261,9 +266,13 @@ mod tests {
     }
 
     fn compress_texts(dictionary: &Dictionary, texts: &[Vec<u8>]) -> Vec<Vec<u8>> {
-        let mut batch = TextBatch::default();
-        texts.iter().for_each(|text| batch.push_text(text));
-        let ((bytes, ends), mut start) = (dictionary.compress_texts(&batch), 0);
+        let mut batch = RevisionBatch::new(dictionary);
+        texts.iter().for_each(|text| batch.push_text(text, Default::default()));
+        split_texts(batch.compress_texts())
+    }
+
+    fn split_texts((bytes, ends): (Vec<u8>, Vec<usize>)) -> Vec<Vec<u8>> {
+        let mut start = 0;
         ends.into_iter()
             .map(|end| bytes[std::mem::replace(&mut start, end)..end].to_vec())
             .collect()
@@ -308,6 +317,33 @@ mod tests {
                 assert_eq!(decoded, text);
                 assert_eq!(compress_texts(&dictionary, &[text]), [compressed]);
             }
+        }
+    }
+
+    #[test]
+    fn recompression_equals_compression() {
+        let random = &mut StdRng::seed_from_u64(4);
+        for sample_length in [1, 30, 20_000] {
+            let mut sample = Vec::from_iter((0..sample_length).map(|_| generate_text(random)));
+            sample.extend(vec![vec![b'x'; 100]; sample_length / 30]);
+            let dictionary = Dictionary::train(&sample);
+            let (mut old_texts, mut texts) = (Vec::new(), Vec::new());
+            for _ in 0..3000 {
+                // The parses of a repeated byte do not meet.
+                let middle = vec![b'x'; random.random_range(0..2) * random.random_range(0..200)];
+                let mut text = [generate_text(random), middle, generate_text(random)].concat();
+                old_texts.push(text.clone());
+                let start = random.random_range(0..=text.len());
+                let insertion = generate_text(random).into_iter().take(random.random_range(0..20));
+                text.splice(start..text.len().min(start + random.random_range(0..9)), insertion);
+                texts.push(text);
+            }
+            let mut batch = RevisionBatch::new(&dictionary);
+            let old_versions = compress_texts(&dictionary, &old_texts).into_iter().zip(old_texts);
+            for (text, (compressed, old_text)) in texts.iter().zip(old_versions) {
+                batch.push_text(text, (&compressed, &old_text));
+            }
+            assert!(split_texts(batch.compress_texts()) == compress_texts(&dictionary, &texts));
         }
     }
 

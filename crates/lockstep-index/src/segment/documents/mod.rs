@@ -1,6 +1,7 @@
 //! The document section: each document's JSON, versions and sequence, and the table of ids.
 
 mod dictionary;
+mod revisions;
 mod store;
 mod token_matcher;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Dictionary;
-use super::dictionary::TextBatch;
+use super::revisions::RevisionBatch;
 use crate::Blob;
 use crate::segment::ascending::AscendingArray;
 use crate::segment::keys::{KeyEntry, KeyTable};
@@ -46,6 +46,10 @@ impl DocumentStore {
 
     pub fn document_count(&self) -> u32 {
         self.layout.document_count
+    }
+
+    pub fn has_dictionary(&self, dictionary: Option<&Arc<Dictionary>>) -> bool {
+        self.dictionary.as_ref().map(Arc::as_ptr) == dictionary.map(Arc::as_ptr)
     }
 
     #[inline]
@@ -123,7 +127,7 @@ pub(in crate::segment) struct RecordChunk<'a> {
     bytes: Vec<u8>,
     ends: Vec<usize>,
     /// The documents that `compress_deferred` compresses together, and their indexes in `ends`.
-    deferred_texts: TextBatch,
+    deferred_texts: Option<RevisionBatch<'a>>,
     deferred_indexes: Vec<usize>,
 }
 
@@ -134,7 +138,7 @@ impl<'a> RecordChunk<'a> {
             first_ordinal,
             bytes: Vec::new(),
             ends: Vec::new(),
-            deferred_texts: TextBatch::default(),
+            deferred_texts: None,
             deferred_indexes: Vec::new(),
         }
     }
@@ -145,7 +149,7 @@ impl<'a> RecordChunk<'a> {
 
     /// Whether the records of `store` are compressed like those of this chunk.
     pub fn can_copy_from(&self, store: &DocumentStore) -> bool {
-        self.dictionary.map(Arc::as_ptr) == store.dictionary.as_ref().map(Arc::as_ptr)
+        store.has_dictionary(self.dictionary)
     }
 
     pub fn copy_document(&mut self, store: &DocumentStore, ordinal: u32) {
@@ -159,10 +163,17 @@ impl<'a> RecordChunk<'a> {
         self.ends.push(self.bytes.len());
     }
 
-    pub fn add_document(&mut self, document: &str, versions: &[u8]) {
+    /// `similar` is the record body and the JSON of a document with the same compression.
+    pub fn add_document(
+        &mut self,
+        document: &str,
+        versions: &[u8],
+        similar: Option<(&[u8], &[u8])>,
+    ) {
         let (text, ordinal) = (document.as_bytes(), self.get_next_ordinal());
-        if self.dictionary.is_some() {
-            self.deferred_texts.push_text(text);
+        if let Some(dictionary) = self.dictionary {
+            let texts = self.deferred_texts.get_or_insert_with(|| RevisionBatch::new(dictionary));
+            texts.push_text(text, similar.unwrap_or_default());
             self.deferred_indexes.push(self.ends.len());
             self.bytes.extend_from_slice(versions);
         } else {
@@ -175,11 +186,8 @@ impl<'a> RecordChunk<'a> {
 
     /// Completes the chunk.
     pub fn compress_deferred(mut self) -> Self {
-        let Some(dictionary) = self.dictionary.filter(|_| !self.deferred_indexes.is_empty()) else {
-            return self;
-        };
-        let texts = std::mem::take(&mut self.deferred_texts);
-        let (compressed, compressed_ends) = dictionary.compress_texts(&texts);
+        let Some(texts) = self.deferred_texts.take() else { return self };
+        let (compressed, compressed_ends) = texts.compress_texts();
         let indexes = std::mem::take(&mut self.deferred_indexes);
         let mut deferred = indexes.into_iter().zip(compressed_ends).peekable();
         let capacity = self.bytes.len() + compressed.len() + self.ends.len() * RECORD_HEADER_BYTES;

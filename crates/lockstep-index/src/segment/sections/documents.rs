@@ -7,6 +7,7 @@ use lockstep_types::versions::{DOCUMENT_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
 use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range, yield_periodically};
+use crate::payload::PREFETCH_DISTANCE;
 use crate::segment::documents::{DocumentStore, DocumentWriter, RecordChunk};
 use crate::segment::keys::{KeyEntry, hash_document_id};
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
@@ -36,15 +37,30 @@ impl SectionFormat for DocumentStore {
             let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
             let (buffers, mut versions) = (&mut ReadBuffers::default(), Vec::new());
             let mut keys = Vec::with_capacity(ordinals.len());
+            let mut replaced = String::new();
+            let find_replaced = |ordinal| {
+                let (segment, ordinal) =
+                    source.find_replaced(ordinal).filter(|_| dictionary.is_some())?;
+                let store = &segment.documents.reader;
+                store.has_dictionary(dictionary.as_ref()).then_some((store, ordinal))
+            };
             for ordinal in ordinals {
                 yield_periodically(ordinal as usize);
+                if let Some((store, later)) = find_replaced(ordinal + PREFETCH_DISTANCE) {
+                    store.prefetch_document(later);
+                }
                 versions.clear();
                 source.append_versions(ordinal, buffers, &mut versions);
                 let document = source.read_document(ordinal, buffers);
                 let id = extract_document_id(document, builder.primary_key)
                     .expect("the id was validated when it was written");
                 keys.push(KeyEntry::new(hash_document_id(id), ordinal));
-                chunk.add_document(document, &versions);
+                let similar = find_replaced(ordinal).map(|(store, ordinal)| {
+                    let record = store.read_record(ordinal);
+                    store.decode_record(record, &mut replaced);
+                    (record.body, replaced.as_bytes())
+                });
+                chunk.add_document(document, &versions, similar);
             }
             io::Result::Ok((chunk.compress_deferred(), keys))
         };
@@ -68,10 +84,10 @@ impl SectionFormat for DocumentStore {
         let dictionary = builder.dictionary.select_dictionary(source, &builder.files.limits);
         let merge_chunk = |ordinals: Range<u32>| {
             let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
-            let mut document = String::new();
+            let mut buffers = Default::default();
             for ordinal in ordinals {
                 let (input, input_ordinal) = source.locate_document(ordinal);
-                merge_document(input, input_ordinal, &mut chunk, &mut document);
+                merge_document(input, input_ordinal, &mut chunk, &mut buffers);
             }
             io::Result::Ok(chunk.compress_deferred())
         };
@@ -112,7 +128,7 @@ fn merge_document(
     input: &SegmentView,
     ordinal: u32,
     chunk: &mut RecordChunk,
-    document: &mut String,
+    [stored, patched]: &mut [String; 2],
 ) {
     let store = &input.documents.reader;
     let patch = input.patches.read_patch(ordinal);
@@ -122,9 +138,12 @@ fn merge_document(
         return chunk.copy_document(store, ordinal);
     }
     let record = store.read_record(ordinal);
-    store.decode_record(record, document);
-    patch.inspect(|patch| patch.apply_to(document));
-    chunk.add_document(document, patch.map_or(record.versions, |patch| patch.versions));
+    store.decode_record(record, stored);
+    let Some(patch) = patch else { return chunk.add_document(stored, record.versions, None) };
+    stored.clone_into(patched);
+    patch.apply_to(patched);
+    let similar = chunk.can_copy_from(store).then_some((record.body, stored.as_bytes()));
+    chunk.add_document(patched, patch.versions, similar);
 }
 
 fn merge_keys(source: &MergeSource) -> Vec<KeyEntry> {

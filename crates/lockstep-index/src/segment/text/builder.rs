@@ -143,40 +143,56 @@ impl<'a> TextBuilder<'a> {
 
     /// Adds the next document. The `values` of all documents come from one flattener.
     pub fn add_document<'v>(&mut self, values: impl Iterator<Item = FlatField<'v>> + Clone) {
-        let title_priority = (values.clone())
-            .filter(|value| matches!(value.value, FlatValue::String(text) if !text.is_empty()))
-            .filter_map(|value| {
-                let index = self.find_attribute(&value)?;
-                self.attributes[index].title_priority?
-            })
-            .min();
+        // `for_each` inlines the iterators, which halves the cost of a value that is not searchable.
+        let mut title_priority = None;
+        values.clone().for_each(|value| {
+            if matches!(value.value, FlatValue::String(text) if !text.is_empty())
+                && let Some(index) = self.find_attribute(&value)
+                && let Some(priority) = self.attributes[index].title_priority.flatten()
+            {
+                title_priority = Some(priority.min(title_priority.unwrap_or(priority)));
+            }
+        });
         // The first title gives its length to the others, such as its translations.
         let mut first_title: Option<(usize, u8)> = None;
-        for value in values {
-            let Some(text) = get_value_text(value.value) else { continue };
-            let Some(index) = self.find_attribute(&value) else { continue };
-            self.tokenizer.tokenize(text, &mut self.tokens);
-            let is_title = matches!(value.value, FlatValue::String(_))
-                && self.attributes[index].title_priority == Some(title_priority)
-                && (title_priority.is_some()
-                    || first_title
-                        .map_or_else(|| self.is_prose(text), |(first, _)| first == index));
-            let title_length = match is_title {
-                true => {
-                    let classify = || classify_title_length(count_title_words(&self.tokens));
-                    first_title.get_or_insert_with(|| (index, classify())).1
-                }
-                false => 0,
-            };
-            let field = self.add_tokens(text, value.value, index, title_length);
-            if self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
-                && let Some(term) = create_path_suffix_term(value.path)
+        values.for_each(|value| {
+            if let Some(text) = get_value_text(value.value)
+                && let Some(index) = self.find_attribute(&value)
             {
-                let occurrence = Occurrence { ordinal: self.document_count, field, position: 0 };
-                self.run.add_occurrence(Namespace::PartialCodes, term.as_bytes(), occurrence);
+                self.add_value((&value, text), index, title_priority, &mut first_title);
             }
-        }
+        });
         self.document_count += 1;
+    }
+
+    /// `index` is that of the attribute. `first_title` has that of the first title, and its length.
+    #[inline(never)]
+    fn add_value(
+        &mut self,
+        (value, text): (&FlatField<'_>, &str),
+        index: usize,
+        title_priority: Option<u8>,
+        first_title: &mut Option<(usize, u8)>,
+    ) {
+        self.tokenizer.tokenize(text, &mut self.tokens);
+        let is_title = matches!(value.value, FlatValue::String(_))
+            && self.attributes[index].title_priority == Some(title_priority)
+            && (title_priority.is_some()
+                || first_title.map_or_else(|| self.is_prose(text), |(first, _)| first == index));
+        let title_length = match is_title {
+            true => {
+                let classify = || classify_title_length(count_title_words(&self.tokens));
+                first_title.get_or_insert_with(|| (index, classify())).1
+            }
+            false => 0,
+        };
+        let field = self.add_tokens(text, value.value, index, title_length);
+        if self.attributes[index].name.ends_with(ANY_KEY_SUFFIX)
+            && let Some(term) = create_path_suffix_term(value.path)
+        {
+            let occurrence = Occurrence { ordinal: self.document_count, field, position: 0 };
+            self.run.add_occurrence(Namespace::PartialCodes, term.as_bytes(), occurrence);
+        }
     }
 
     pub fn count_occurrences(&self) -> usize {

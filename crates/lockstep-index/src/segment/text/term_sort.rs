@@ -16,6 +16,8 @@ use crate::parallel::yield_core;
 /// The cache fits in the level 2 cache of a core.
 const MAX_CACHE_LENGTH: usize = 1 << 15;
 
+const MAX_RESERVED_KEY_COUNT: usize = 1 << 19;
+
 /// In records.
 const PREFETCH_DISTANCE: usize = 32;
 
@@ -59,7 +61,10 @@ struct TermTable {
 impl TermTable {
     fn new(record_count: usize) -> Self {
         let cache = vec![0; (record_count / 2).next_power_of_two().min(MAX_CACHE_LENGTH)];
-        Self { keys: vec![0], tail_offsets: Vec::new(), tails: Vec::new(), cache }
+        // Growing would copy the keys, and unused capacity is never touched.
+        let mut keys = Vec::with_capacity(record_count.min(MAX_RESERVED_KEY_COUNT) + 2);
+        keys.push(0);
+        Self { keys, tail_offsets: Vec::new(), tails: Vec::new(), cache }
     }
 
     /// `key` has a full head.
