@@ -80,6 +80,19 @@ pub fn load_padded(values: &[u32], start: usize) -> __m256i {
     _mm256_or_si256(vector, _mm256_xor_si256(is_inside, splat(u32::MAX)))
 }
 
+/// Writes `mark` to `marks` for each lane of `is_marked` that has its highest bit set.
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn blend_marks(marks: &mut [u32; LANE_COUNT], is_marked: __m256i, mark: u32) {
+    let mut previous: __m256 = cast(*marks);
+    // SAFETY: the template is a comment. It hides the origin of `previous`, because the compiler would
+    // otherwise replace the load and the blend by a masked store.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(ymm_reg) previous, options(pure, nomem, nostack, preserves_flags))
+    };
+    *marks = cast(_mm256_blendv_ps(previous, cast(splat(mark)), cast(is_marked)));
+}
+
 /// Writes `mark` to `marks` from `start` on, for each lane of `is_marked` that is in bounds and has its
 /// highest bit set.
 #[inline]
@@ -87,8 +100,7 @@ pub fn load_padded(values: &[u32], start: usize) -> __m256i {
 pub fn store_marks(marks: &mut [u32], start: usize, is_marked: __m256i, mark: u32) {
     let rest = &mut marks[start..];
     if let Some(chunk) = rest.first_chunk_mut::<LANE_COUNT>() {
-        *chunk = cast(_mm256_blendv_ps(cast(*chunk), cast(splat(mark)), cast(is_marked)));
-        return;
+        return blend_marks(chunk, is_marked, mark);
     }
     let is_inside = _mm256_cmpgt_epi32(splat(rest.len() as u32), get_lane_indexes());
     let is_marked = _mm256_and_si256(is_marked, is_inside);

@@ -42,13 +42,12 @@ pub fn mark_members(values: &[u32], members: &[u32], marks: &mut [u32], mark: u3
 #[target_feature(enable = "avx2")]
 fn mark_with_avx2(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32) {
     use std::arch::x86_64::*;
+    use std::hint::select_unpredictable;
 
-    use crate::avx2_lanes::{load_padded, splat, store_marks};
-    let (mut value_start, mut member_start) = (0, 0);
-    while value_start < values.len() && member_start < members.len() {
-        let searched = load_padded(values, value_start);
-        let (low, high) =
-            (load_padded(members, member_start), load_padded(members, member_start + 8));
+    use bytemuck::cast;
+
+    use crate::avx2_lanes::{blend_marks, load_padded, splat, store_marks};
+    let find_members = |searched: __m256i, [low, high]: [__m256i; 2]| {
         // The search finds the last even member up to each value, which or whose successor may equal it.
         // The shuffles interleave the halves, so bits 0, 2 and 1 of an index have ascending weights.
         let (low, high) = (_mm256_castsi256_ps(low), _mm256_castsi256_ps(high));
@@ -60,11 +59,38 @@ fn mark_with_avx2(values: &[u32], members: &[u32], marks: &mut [u32], mark: u32)
             let is_after = _mm256_cmpeq_epi32(_mm256_min_epu32(pivots, searched), pivots);
             indexes = _mm256_or_si256(indexes, _mm256_and_si256(is_after, step));
         }
-        let is_found = _mm256_or_si256(
+        _mm256_or_si256(
             _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(even, indexes), searched),
             _mm256_cmpeq_epi32(_mm256_permutevar8x32_epi32(odd, indexes), searched),
+        )
+    };
+    assert_eq!(values.len(), marks.len());
+    let (mut value_start, mut member_start) = (0, 0);
+    while value_start + 8 <= values.len() && member_start + 16 <= members.len() {
+        // SAFETY: the loop's condition keeps the three arrays in bounds.
+        let (searched, block, marks) = unsafe {
+            (
+                &*values.as_ptr().add(value_start).cast::<[u32; 8]>(),
+                &*members.as_ptr().add(member_start).cast::<[u32; 16]>(),
+                &mut *marks.as_mut_ptr().add(value_start).cast::<[u32; 8]>(),
+            )
+        };
+        let is_done = searched[7] <= block[15];
+        blend_marks(marks, find_members(cast(*searched), cast(*block)), mark);
+        (value_start, member_start) = select_unpredictable(
+            is_done,
+            (value_start + 8, member_start),
+            (value_start, member_start + 16),
         );
-        store_marks(marks, value_start, is_found, mark);
+    }
+    while value_start < values.len() && member_start < members.len() {
+        let block = [load_padded(members, member_start), load_padded(members, member_start + 8)];
+        store_marks(
+            marks,
+            value_start,
+            find_members(load_padded(values, value_start), block),
+            mark,
+        );
         let is_done = get_padded(values, value_start + 7) <= get_padded(members, member_start + 15);
         value_start += usize::from(is_done) * 8;
         member_start += usize::from(!is_done) * 16;
