@@ -4,6 +4,8 @@
 //! if the list is dense and has no positions. Callers can only read its sizes, decode a range of
 //! ordinals, and test ordinals against it.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2_probe;
 mod elias_fano;
 mod probe;
 #[cfg(test)]
@@ -16,6 +18,8 @@ use std::ops::Range;
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
 use crate::encoding::{prefetch_line, prefetch_range, read_u32, write_u32};
+#[cfg(target_arch = "x86_64")]
+use crate::instruction_set::InstructionSet::{Avx2, Avx512Vbmi};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
 use crate::marks::mark_set_bits;
 use crate::sorted_arrays::mark_members;
@@ -26,7 +30,9 @@ pub const DESCRIPTOR_BYTES: usize = 23;
 const PROBE_COST: u64 = 12;
 /// The same for a probe in a vector.
 #[cfg(target_arch = "x86_64")]
-const VECTOR_PROBE_COST: u64 = 2;
+const AVX512_PROBE_COST: u64 = 2;
+#[cfg(target_arch = "x86_64")]
+const AVX2_PROBE_COST: u64 = 4;
 /// With more entries for each probe, scalar probes overlap their cache misses better.
 #[cfg(target_arch = "x86_64")]
 const MAX_ENTRIES_PER_VECTOR_PROBE: u64 = 128;
@@ -283,17 +289,26 @@ impl<'a> PostingList<'a> {
             return;
         }
         #[cfg(target_arch = "x86_64")]
-        if self.entry_count < vector_probe::MAX_ENTRY_COUNT
-            && !self.should_decode(ordinals, VECTOR_PROBE_COST)
+        if let has_avx512 = Avx512Vbmi.is_available()
+            && self.entry_count < vector_probe::MAX_ENTRY_COUNT
+            && !self.should_decode(
+                ordinals,
+                if has_avx512 { AVX512_PROBE_COST } else { AVX2_PROBE_COST },
+            )
             && self.estimate_entries(ordinals) < length as u64 * MAX_ENTRIES_PER_VECTOR_PROBE
-            && crate::instruction_set::InstructionSet::Avx512Vbmi.is_available()
+            && Avx2.is_available()
         {
             let list = self.open_elias_fano();
             let chunks = ordinals.chunks(vector_probe::CHUNK_LENGTH);
             for (ordinals, marks) in chunks.zip(marks.chunks_mut(vector_probe::CHUNK_LENGTH)) {
                 buffer.clear();
                 // SAFETY: the processor has the features that the function enables.
-                unsafe { list.mark_chunk(ordinals, (marks, mark), buffer) };
+                unsafe {
+                    match has_avx512 {
+                        true => list.mark_chunk_with_avx512(ordinals, (marks, mark), buffer),
+                        false => list.mark_chunk_with_avx2(ordinals, (marks, mark), buffer),
+                    }
+                }
                 // Similar documents that are adjacent make buckets large.
                 if buffer.len() * 4 > ordinals.len() {
                     self.mark_without_vectors(ordinals, marks, mark, buffer);
