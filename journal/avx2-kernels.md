@@ -17,7 +17,6 @@ common: AMD before Zen 4, and Intel's desktops. The decoder and the row kernels 
 | Sorting and merging | The same bitonic network on eight lanes |
 | Membership in a sorted array | Eight values among 16 members in each step instead of 8, and padded vectors instead of a scalar tail |
 | Range tests and counts of rows | Comparisons of 32 one-byte codes |
-| Elias-Fano probes | Not built: they need three gathers and a per-lane bit count, and the scalar probe with BMI2 is about 3% of a search |
 
 `instruction_set.rs` selects one level for all kernels, and the tests run each level that the processor has.
 
@@ -34,5 +33,22 @@ equal response checksums. Processes differed by 15% in complete part numbers, wh
 The portable row overstates the old cost, which had AVX2 for array membership and BMI2 for probes. On the EPYC, a server with 5 million
 parts took 346 and 379 µs for each search, against over 403 and 438 for 7761dc8 ([method](optimized-build.md#the-profile-in-every-release-build)).
 That includes the 4% of [earlier changes](search-overheads.md). The storefront mix on 1 million listings gained nothing.
+
+## Second pass
+
+On the EPYC, array membership and bitmap probes were still the two largest functions. The compiler had turned their load, blend and store
+into a masked store, which AMD microcodes. An empty `asm!` now prevents that. The table has ns for each of the documents that are tested against
+lists of 1.7% of 8 million, on the busy Xeon with AVX2. Its speed varied by half between runs, and the first row is from a slow one.
+
+| Entries for each tested document | 1 | 4 | 8 | 16 | 32 | 100 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Decode and merge, first version. Scalar probes took 13-16 in that run | 3.1 | 7.2 | 13.8 | 25.9 | 49.7 | |
+| **Decode and merge**, without the masked store and bounds checks | 2.1 | 4.1 | 7.1 | 13.8 | 22.6 | 52 |
+| **Scalar probes** | | 8.3 | 8.4 | 8.7 | 10.3 | 14.1 |
+| AVX2 probes: gathers around a scalar stage with BMI2 | 6.2 | 6.2 | 6.1 | 7.0 | 9.0 | 17.1 |
+
+The AVX2 probes gain at most a quarter in a narrow range, and gathers are slower on the processors that would run them. The commit
+"Probe Elias-Fano lists with AVX2" has them, and the next one removes them. Scalar probes now start at 9 entries instead of 12. Decoding in chunks
+that fit the level 1 cache was 5-10% slower.
 
 Arm processors still run the portable versions.

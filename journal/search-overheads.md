@@ -73,3 +73,17 @@ needs stored counts of groups. A facet search on a unique attribute tests every 
 A restarted node still begins with empty caches. On those listings, requests 1-200 take 1,405 µs, the next 800 take 1,151, the
 next 3,000 take 846, and later ones 806 (one run each). That is half a core-second in all, so by extrapolation six at 24 million
 listings. It is spread over thousands of texts and filters, which only past requests could name.
+
+## Structural causes
+
+A second look, on 20 million documents in 13 indexes and a busy Xeon, asked what the flat profile has in common. Parsing a request of 100 bytes
+took 4.8% of a search, or about 15 µs, and a function of one instruction took 0.14%. So much of the time is instruction fetch, which
+[the profile in every build](optimized-build.md#the-profile-in-every-release-build) reduces. The other cause was the
+[instruction set](avx2-kernels.md).
+
+| Hypothesis | Measurement | Verdict |
+| --- | --- | --- |
+| Running similar searches together keeps their code and metadata cached | Sorting each 64 requests by index gave 0.99, and by kind 0.94. Sorting each 1,000 by both gave 0.92. Four runs each, which differed by up to 25% | Not built: a node within its latency limit has no queue of 64 for each core |
+| The files that a server writes miss huge pages | 97% of their mapped bytes have them on ext4. A tmpfs had none | Nothing to gain on a disk |
+| Decoding a document waits for the addresses of its stores | In a model with 40 dictionaries, a token takes 15 ns, 5.6 with the existing prefetch, and 4.9 with eight loads before their stores | Not built: 0.6% of a search. The time is cache misses |
+| A search makes needless system calls | Beyond its read and write, one poll of the file watcher, 0.4%. Waking the client takes 8% on loopback | Not changed |

@@ -160,7 +160,23 @@ impl<'a> EliasFano<'a> {
         } else if ordinal > self.last_ordinal {
             return self.entry_count;
         }
-        let bucket = self.find_bucket(ordinal, &kernels::drop_set_bits);
+        #[cfg(target_arch = "x86_64")]
+        if crate::instruction_set::InstructionSet::Avx2.is_available() {
+            // SAFETY: the processor has the features that the function enables.
+            return unsafe { self.find_index_with_bmi2(ordinal) };
+        }
+        self.find_index_with(ordinal, kernels::drop_set_bits)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "bmi1,bmi2,popcnt")]
+    fn find_index_with_bmi2(&self, ordinal: u32) -> u32 {
+        self.find_index_with(ordinal, |word, count| kernels::bmi2::drop_set_bits(word, count))
+    }
+
+    #[inline(always)]
+    fn find_index_with(&self, ordinal: u32, drop_set_bits: impl DropSetBits) -> u32 {
+        let bucket = self.find_bucket(ordinal, &drop_set_bits);
         self.search_bucket(bucket, ordinal & ((1 << self.low_bits) - 1))
     }
 

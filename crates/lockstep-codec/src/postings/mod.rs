@@ -4,8 +4,6 @@
 //! if the list is dense and has no positions. Callers can only read its sizes, decode a range of
 //! ordinals, and test ordinals against it.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2_probe;
 mod elias_fano;
 mod probe;
 #[cfg(test)]
@@ -18,8 +16,6 @@ use std::ops::Range;
 use self::elias_fano::{EliasFano, write_array, write_ordinals};
 use crate::bitsets::{append_set_bits, set_bits};
 use crate::encoding::{prefetch_line, prefetch_range, read_u32, write_u32};
-#[cfg(target_arch = "x86_64")]
-use crate::instruction_set::InstructionSet::{Avx2, Avx512Vbmi};
 use crate::kernels::{self, CHUNK_LENGTH, PADDING_BYTES};
 use crate::marks::mark_set_bits;
 use crate::sorted_arrays::mark_members;
@@ -27,12 +23,12 @@ use crate::sorted_arrays::mark_members;
 pub const DESCRIPTOR_BYTES: usize = 23;
 
 /// A probe costs about as much as decoding and comparing this many entries.
-const PROBE_COST: u64 = 12;
+const PROBE_COST: u64 = 9;
 /// The same for a probe in a vector.
 #[cfg(target_arch = "x86_64")]
-const AVX512_PROBE_COST: u64 = 2;
-#[cfg(target_arch = "x86_64")]
-const AVX2_PROBE_COST: u64 = 4;
+const VECTOR_PROBE_COST: u64 = 2;
+/// Locating the range to decode costs about as much as this many entries.
+const DECODING_SETUP_COST: u64 = 48;
 /// With more entries for each probe, scalar probes overlap their cache misses better.
 #[cfg(target_arch = "x86_64")]
 const MAX_ENTRIES_PER_VECTOR_PROBE: u64 = 128;
@@ -231,7 +227,7 @@ impl<'a> PostingList<'a> {
 
     /// Whether decoding the part of the list around the ascending `ordinals` beats probing each.
     fn should_decode(&self, ordinals: &[u32], probe_cost: u64) -> bool {
-        self.estimate_entries(ordinals) + 4 * PROBE_COST < ordinals.len() as u64 * probe_cost
+        self.estimate_entries(ordinals) + DECODING_SETUP_COST < ordinals.len() as u64 * probe_cost
     }
 
     /// Starts loading a short list, or the beginning of a long one.
@@ -289,26 +285,17 @@ impl<'a> PostingList<'a> {
             return;
         }
         #[cfg(target_arch = "x86_64")]
-        if let has_avx512 = Avx512Vbmi.is_available()
-            && self.entry_count < vector_probe::MAX_ENTRY_COUNT
-            && !self.should_decode(
-                ordinals,
-                if has_avx512 { AVX512_PROBE_COST } else { AVX2_PROBE_COST },
-            )
+        if self.entry_count < vector_probe::MAX_ENTRY_COUNT
+            && !self.should_decode(ordinals, VECTOR_PROBE_COST)
             && self.estimate_entries(ordinals) < length as u64 * MAX_ENTRIES_PER_VECTOR_PROBE
-            && Avx2.is_available()
+            && crate::instruction_set::InstructionSet::Avx512Vbmi.is_available()
         {
             let list = self.open_elias_fano();
             let chunks = ordinals.chunks(vector_probe::CHUNK_LENGTH);
             for (ordinals, marks) in chunks.zip(marks.chunks_mut(vector_probe::CHUNK_LENGTH)) {
                 buffer.clear();
                 // SAFETY: the processor has the features that the function enables.
-                unsafe {
-                    match has_avx512 {
-                        true => list.mark_chunk_with_avx512(ordinals, (marks, mark), buffer),
-                        false => list.mark_chunk_with_avx2(ordinals, (marks, mark), buffer),
-                    }
-                }
+                unsafe { list.mark_chunk(ordinals, (marks, mark), buffer) };
                 // Similar documents that are adjacent make buckets large.
                 if buffer.len() * 4 > ordinals.len() {
                     self.mark_without_vectors(ordinals, marks, mark, buffer);

@@ -98,31 +98,11 @@ fn find_clear_bits((low, high): (__m512i, __m512i), mut counts: __m512i) -> __m5
 }
 
 impl EliasFano<'_> {
-    /// Starts loading the buckets and the entries of the ascending `ordinals`, if those are dense.
-    #[inline]
-    pub fn prefetch_chunk(&self, ordinals: &[u32]) {
-        let [(first, first_bit), (last, last_bit)] =
-            [ordinals[0], ordinals[ordinals.len() - 1]].map(|it| self.read_sample(it));
-        let entry_count = (last.saturating_sub(first) + 2 * SAMPLE_INTERVAL) as usize;
-        if entry_count < ordinals.len() * MAX_PREFETCHED_ENTRIES_PER_PROBE {
-            prefetch_range(
-                self.bytes,
-                first_bit / 8,
-                last_bit.saturating_sub(first_bit).min(entry_count * 4) / 8,
-            );
-            prefetch_range(
-                self.bytes,
-                self.get_low_bit(first) / 8,
-                entry_count * usize::from(self.low_bits) / 8,
-            );
-        }
-    }
-
     /// Sets the element of `marks` to `mark` for each of the ascending `ordinals` that is in the list,
     /// except those that it appends to `undecided`, whose buckets are too large. There are 1 to
     /// [`CHUNK_LENGTH`] ordinals, and none exceeds `last_ordinal`.
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vpopcntdq,avx512cd,popcnt")]
-    pub fn mark_chunk_with_avx512(
+    pub fn mark_chunk(
         &self,
         ordinals: &[u32],
         (marks, mark): (&mut [u32], u32),
@@ -144,7 +124,22 @@ impl EliasFano<'_> {
             *indexes = _mm512_and_si512(window, splat((1 << sample_bits) - 1));
         }
 
-        self.prefetch_chunk(ordinals);
+        let [(first, first_bit), (last, last_bit)] =
+            [ordinals[0], padding].map(|it| self.read_sample(it));
+        let entry_count = (last.saturating_sub(first) + 2 * SAMPLE_INTERVAL) as usize;
+        if entry_count < ordinals.len() * MAX_PREFETCHED_ENTRIES_PER_PROBE {
+            prefetch_range(
+                self.bytes,
+                first_bit / 8,
+                last_bit.saturating_sub(first_bit).min(entry_count * 4) / 8,
+            );
+            prefetch_range(
+                self.bytes,
+                self.get_low_bit(first) / 8,
+                entry_count * low_bits as usize / 8,
+            );
+        }
+
         for (vector, (indexes, counts)) in states.iter_mut().enumerate() {
             let buckets = _mm512_srlv_epi32(load_ordinals(vector), splat(low_bits));
             let skipped = _mm512_and_si512(buckets, splat(SAMPLE_INTERVAL - 1));
