@@ -50,7 +50,7 @@ groups:
         expr: avg_over_time(lockstep_member_slow[15m]) > 0.5
         for: 5m
       - alert: LockstepLeaderDegraded
-        expr: increase(lockstep_leader_handovers_total{cause="degraded"}[15m]) > 0
+        expr: increase(lockstep_leader_handovers_total{cause=~"degraded|stalled_index"}[15m]) > 0
       - alert: LockstepMembershipBlocked
         expr: lockstep_membership_blocked == 1
         for: 30m

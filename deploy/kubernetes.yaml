@@ -66,6 +66,7 @@ spec:
           args:
             - serve
             - --name=$(POD_NAME)
+            - --zone=$(POD_ZONE)
             - --data-dir=/var/lib/lockstep/data
             - --runtime-dir=/run/lockstep
             - --http-addr=0.0.0.0:7700
@@ -84,6 +85,11 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes 1.35 copies this label from the pod's host. Without it, the node has no zone.
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           ports:
             - { name: http, containerPort: 7700 }
             - { name: peer, containerPort: 7800 }

@@ -35,6 +35,7 @@ pub struct ReplicaComponents {
     pub leases: Arc<LeaseHolder>,
     pub reads: Arc<ReadCoordinator>,
     pub(crate) preparer: Arc<Preparer>,
+    pub(crate) peers: Arc<PeerMonitor>,
     applier: Arc<Applier>,
     checkpointer: Arc<Checkpointer>,
     pub inspector: Arc<Inspector>,
@@ -124,7 +125,7 @@ impl ReplicaComponents {
         tasks.spawn_task(confirmations.run_broadcasts());
         tasks.spawn_task(exchange.clone().run_confirmations());
         tasks.spawn_task(exchange.run());
-        tasks.spawn_task(peers.run());
+        tasks.spawn_task(peers.clone().run());
         tasks.spawn_task(leases.clone().run_reporter());
         tasks.spawn_task(leases.clone().run_shard_reporter());
         tasks.spawn_task(leases.clone().run_renewal());
@@ -151,6 +152,7 @@ impl ReplicaComponents {
             finisher,
             leases,
             reads,
+            peers,
             preparer,
             applier,
             checkpointer,

@@ -251,6 +251,10 @@ pub trait IndexEngine: Send + Sync + 'static {
     /// file that neither the transfer target nor the fallback checkpoint names.
     fn withdraw_state(&self) -> Result<(), EngineError>;
 
+    /// Drops the transfer target and the fallback checkpoint. Their files, the partial downloads and
+    /// those of a withdrawn state are deleted once nothing reads them.
+    fn discard_copies(&self) -> Result<(), EngineError>;
+
     /// Compares every file of the published version and the committed checkpoint with its checksum.
     /// No error deletes a file or unpublishes the version.
     fn verify_files(&self) -> Result<(), EngineError>;

@@ -563,6 +563,11 @@ impl IndexEngine for ModelEngine {
         self.delete_unreferenced_files()
     }
 
+    fn discard_copies(&self) -> Result<(), EngineError> {
+        self.state.lock().transfer_target.clear();
+        self.set_fallback_checkpoint(None)
+    }
+
     fn verify_files(&self) -> Result<(), EngineError> {
         if let Some(checkpoint) = self.get_committed_checkpoint() {
             decode_manifest(&self.disk.read_file(Path::new(MANIFEST_PATH))?)?;

@@ -165,7 +165,7 @@ impl Applier {
                     self.restorer.replace_unreadable_files().await;
                     Ok(())
                 }
-                Step::Erase => self.restorer.erase_state().await.map_err(Into::into),
+                Step::Erase => self.restorer.erase_files().await.map_err(Into::into),
                 Step::Transfer => self.transfer_snapshot().await,
                 Step::Apply { batch, session_nonce } => {
                     self.apply_within_attempt_limit(batch, None, session_nonce, &attempts).await
@@ -205,6 +205,8 @@ impl Applier {
             return select_spare_step(&progress, state, node_id);
         }
         self.state.set_empty_spare_id(None);
+        self.state
+            .update_progress(|progress| !std::mem::replace(&mut progress.may_have_copies, true));
         select_step(&self.state.get_progress(), state, node_id, |uid| {
             self.peers.list_batch_sources(uid)
         })

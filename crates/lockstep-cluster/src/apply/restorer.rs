@@ -129,8 +129,16 @@ impl Restorer {
         Ok(self.erase_state().await?)
     }
 
+    /// Like [`Self::erase_state`], and also deletes what a later transfer could have reused.
+    pub async fn erase_files(&self) -> Result<(), EngineError> {
+        self.erase_state().await?;
+        self.context.call_engine(Priority::Foreground, |engine| engine.discard_copies()).await?;
+        self.state.update_progress(|progress| std::mem::take(&mut progress.may_have_copies));
+        Ok(())
+    }
+
     /// Deletes the index files, and publishes an empty version.
-    pub async fn erase_state(&self) -> Result<(), EngineError> {
+    async fn erase_state(&self) -> Result<(), EngineError> {
         self.state.withdraw_state().await?;
         self.load_checkpoint().await
     }

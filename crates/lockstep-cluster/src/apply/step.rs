@@ -57,7 +57,7 @@ pub(super) fn select_spare_step(
     node_id: NodeId,
 ) -> Option<Step> {
     if progress.has_passed_read_barrier && state.get_member_record(node_id).is_some() {
-        return (!progress.is_empty()).then_some(Step::Erase);
+        return (!progress.is_empty() || progress.may_have_copies).then_some(Step::Erase);
     }
     progress.pending_restore.filter(|it| *it == Restore::FromLocalCheckpoint).map(Step::Restore)
 }

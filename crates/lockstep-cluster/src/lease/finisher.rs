@@ -164,12 +164,10 @@ impl BatchFinisher {
         let cause = match blocker {
             FinishBlocker::TooFewReports => "replicas to apply it".into(),
             FinishBlocker::Tie => "replicas with different results to recompute it".into(),
-            FinishBlocker::Undecided => {
-                format!(
-                    "equal reports from the shards {:?}",
-                    self.decider.list_awaited_shards(term)
-                )
-            }
+            FinishBlocker::Undecided => match self.decider.list_awaited_shards(term) {
+                shards if shards.is_empty() => "the commit of its decision".into(),
+                shards => format!("equal reports from the shards {shards:?}"),
+            },
             FinishBlocker::PreviousLeaderLeases => "the previous leader's leases to expire".into(),
             FinishBlocker::LeaseHolders(ids) => {
                 format!("the lease holders {}", join_member_names(view, &ids))

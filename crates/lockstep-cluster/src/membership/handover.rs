@@ -1,5 +1,5 @@
 //! The transfers that a leader starts by itself: at shutdown, on a failing disk, and when its
-//! network or its machine would otherwise block or delay every write.
+//! network, its machine or its index would otherwise block or delay every write.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::degradation::DelayMonitor;
 use super::links::{is_unreachable_for_majority, list_better_connected_voters, list_faster_voters};
+use super::stall::wait_for_stall;
 use crate::consensus::ClusterView;
 use crate::node_context::NodeContext;
 
@@ -30,6 +31,7 @@ enum Cause {
     FewerLinks,
     Distance,
     Degraded,
+    StalledIndex,
 }
 
 impl Cause {
@@ -41,6 +43,7 @@ impl Cause {
             Self::FewerLinks => (3, "another voter has links to more members"),
             Self::Distance => (1, "another voter reaches a majority faster"),
             Self::Degraded => (1, "this node is degraded"),
+            Self::StalledIndex => (1, "this node's index has stopped applying tasks"),
         }
     }
 }
@@ -150,6 +153,17 @@ impl Watchdog {
             let (term, successor_ids, details) = self.delays.wait_for_degradation().await;
             let description = format!("{}: {details}", Cause::Degraded.get_properties().1);
             if self.hand_over(term, Cause::Degraded, &successor_ids, &description).await {
+                self.node.consensus.mark_degraded(candidacy_backoff.start_delay());
+            }
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_stall_checks(&self) {
+        let (mut candidacy_backoff, cause) = (Backoff::default(), Cause::StalledIndex);
+        loop {
+            let (term, successor_ids) = wait_for_stall(&self.node).await;
+            if self.hand_over(term, cause, &successor_ids, cause.get_properties().1).await {
                 self.node.consensus.mark_degraded(candidacy_backoff.start_delay());
             }
         }

@@ -11,6 +11,7 @@ mod links;
 mod operator;
 mod shards;
 mod splits;
+mod stall;
 mod version;
 mod voters;
 
@@ -60,6 +61,7 @@ impl Membership {
         tasks.spawn_with(&delays, async |delays| delays.run_measurements().await);
         tasks.spawn_with(&watchdog, async |watchdog| watchdog.run_checks().await);
         tasks.spawn_with(&watchdog, async |watchdog| watchdog.run_delay_checks().await);
+        tasks.spawn_with(&watchdog, async |watchdog| watchdog.run_stall_checks().await);
         Self { node: node.clone(), voters, watchdog }
     }
 

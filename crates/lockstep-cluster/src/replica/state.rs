@@ -54,6 +54,8 @@ pub(crate) struct Progress {
     pub shard_work: ShardWork,
     /// Whether index files are unreadable. The node serves on while it copies them from a peer.
     pub needs_replacement: bool,
+    /// Whether the disk may hold files of a transfer. Only an idle spare's erasure clears it.
+    pub may_have_copies: bool,
     /// Whether the task state includes every entry that was committed before this process started.
     pub has_passed_read_barrier: bool,
     pub is_shutting_down: bool,
@@ -73,6 +75,7 @@ impl Progress {
             copied_batches: VecDeque::new(),
             shard_work: ShardWork::default(),
             needs_replacement: false,
+            may_have_copies: true,
             has_passed_read_barrier: false,
             is_shutting_down: false,
         }

@@ -99,6 +99,17 @@ impl Checkpointer {
         Ok(())
     }
 
+    pub fn discard_copies(&self) -> io::Result<()> {
+        let mut retention = self.retention.lock();
+        retention.transfer_target = None;
+        if self.publisher.get_version().is_some() {
+            retention.deletion = Deletion::Allowed;
+        }
+        drop(retention);
+        self.downloads.delete_downloads_except(&[])?;
+        self.set_fallback(None)
+    }
+
     /// A damaged fallback must not prevent the start.
     fn load_fallback(&self) {
         match self.read_checkpoint_file(FALLBACK_FILE_NAME) {

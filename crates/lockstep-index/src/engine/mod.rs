@@ -537,6 +537,10 @@ impl IndexEngine for Engine {
         self.replace_state(|checkpointer| checkpointer.commit_checkpoint(None))
     }
 
+    fn discard_copies(&self) -> Result<(), EngineError> {
+        catch_failures(|| self.components.checkpointer.discard_copies())
+    }
+
     fn verify_files(&self) -> Result<(), EngineError> {
         self.run_on_newest_version(|| self.scrub_version(false).map(drop))
     }

@@ -145,15 +145,20 @@ fn files_stay_exactly_as_long_as_they_are_referenced() {
     assert_eq!(fs::read_dir(engine.directory.path()).unwrap().count(), 0);
 }
 
-/// A spare that returns its position withdraws its state and loads the empty one.
+/// A spare that returns its position withdraws its state, loads the empty one and discards its copies.
 #[test]
-#[should_panic(expected = "files remain")]
 fn files_that_are_in_use_during_a_withdrawal_are_deleted_after_the_next_load() {
     let engine = create_loaded_engine();
     let count_files = || fs::read_dir(engine.directory.path()).unwrap().count();
     let snapshot = engine.commit_checkpoint();
+    let source = TestEngine::new();
+    source.apply_task(create_bulk_task(5000..9000));
+    let parts = engine.engine.set_transfer_target(&source.commit_checkpoint()).unwrap();
+    let bytes = source.engine.read_file_range(parts[0].0, 0, 10).unwrap();
+    engine.engine.append_to_download(parts[0].0, 0, &bytes).unwrap();
     engine.engine.withdraw_state().unwrap();
     assert_eq!(engine.engine.load_committed_state().unwrap(), None);
+    engine.engine.discard_copies().unwrap();
     assert!(count_files() > 0);
 
     drop(snapshot);

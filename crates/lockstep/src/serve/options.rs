@@ -65,8 +65,8 @@ pub struct ServeOptions {
     /// Hold no data until the leader assigns this node the position of a lost voter or shard member
     #[arg(long, requires_if("true", "other_nodes"), conflicts_with_all = ["non_voting", "shard"])]
     spare: bool,
-    /// This node's failure domain, such as a rack or an availability zone
-    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    /// This node's failure domain, such as a rack or an availability zone. Empty means none
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
     zone: Option<String>,
     /// While this node leads, a new index that names no shards is partitioned over this many
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
@@ -101,6 +101,11 @@ fn parse_name(name: &str) -> Result<String> {
         "a name has 1 to 253 letters, digits, hyphens, underscores or dots"
     );
     Ok(name.to_owned())
+}
+
+/// An orchestrator passes an empty value for a host without a zone.
+fn parse_zone(zone: &str) -> Result<String> {
+    if zone.is_empty() { Ok(String::new()) } else { parse_name(zone) }
 }
 
 fn parse_address(address: &str) -> Result<String> {
@@ -195,7 +200,7 @@ impl ServeOptions {
                 is_spare: self.spare,
                 is_voting: !self.non_voting && !self.spare && self.shard == FIRST_SHARD,
                 requested_shard: self.shard,
-                zone: self.zone,
+                zone: self.zone.filter(|zone| !zone.is_empty()),
                 default_partition_count: self.default_partitions,
                 runtime_directory: self.runtime_dir,
                 ..ClusterConfig::new(self.name, self.data_dir, peers)

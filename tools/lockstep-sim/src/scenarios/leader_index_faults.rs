@@ -94,7 +94,6 @@ fn elect_host_with_fault(simulation: &mut Simulation, index: usize, fault: Index
 }
 
 #[test]
-#[should_panic(expected = "writes stall")]
 fn leader_whose_index_cannot_load_stalls_no_write() {
     run_cluster(3, |simulation, _, followers| {
         elect_host_with_fault(simulation, followers[0], IndexFault::NewerFormat);
@@ -103,7 +102,6 @@ fn leader_whose_index_cannot_load_stalls_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "writes stall")]
 fn leader_that_restores_unreadable_files_stalls_no_write() {
     run_cluster(3, |simulation, _, followers| {
         elect_host_with_fault(simulation, followers[0], IndexFault::UnreadableFiles);
@@ -128,7 +126,6 @@ fn leader_that_restores_after_every_batch_stalls_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "writes stall")]
 fn leader_whose_applier_retries_a_local_error_stalls_no_write() {
     run_cluster(3, |simulation, leader, followers| {
         simulation.get_process(leader).engine.set_batches_stalled(true);

@@ -43,13 +43,8 @@ fn measure_latencies(
     latencies
 }
 
-/// Asserts that every write is acknowledged, and the median within three round trips and `lease_delay`.
-fn assert_three_round_trips(
-    simulation: &mut Simulation,
-    hosts: [usize; 3],
-    round_trip: Duration,
-    lease_delay: Duration,
-) {
+/// Asserts that every write is acknowledged, and the median within three round trips.
+fn assert_three_round_trips(simulation: &mut Simulation, hosts: [usize; 3], round_trip: Duration) {
     let links = (0..HOST_COUNT).flat_map(list_links);
     simulation.router.lock().link_delays = links.map(|it| (it, round_trip / 2)).collect();
     simulation.run_for_millis(1000);
@@ -57,10 +52,7 @@ fn assert_three_round_trips(
         let latencies = measure_latencies(simulation, &hosts, 40, interval);
         let [median, high] = [20, 36].map(|index| latencies[index]);
         tracing::info!(?round_trip, ?interval, ?median, ?high, "acknowledgements");
-        assert!(
-            median <= 3 * round_trip + lease_delay + MAX_LOCAL_DELAY,
-            "{round_trip:?}: {latencies:?}"
-        );
+        assert!(median <= 3 * round_trip + MAX_LOCAL_DELAY, "{round_trip:?}: {latencies:?}");
     }
 }
 
@@ -69,21 +61,19 @@ fn write_through_a_follower_takes_three_round_trips() {
     run_scenario(|simulation, leader, followers| {
         for round_trip in [30, 80].map(Duration::from_millis) {
             let hosts = [followers[0], followers[1], leader];
-            assert_three_round_trips(simulation, hosts, round_trip, Duration::ZERO);
+            assert_three_round_trips(simulation, hosts, round_trip);
         }
     });
 }
 
-/// An open bug. Above half of the leader's lease, that lease expires between heartbeats, and an append
-/// waits. The leader's session can then restart. The repetitions make that independent of the schedule.
+/// That is over half of the leader's lease, which must not expire between two heartbeats. The
+/// repetitions make the result independent of the schedule.
 #[test]
-#[should_panic(expected = "NoQuorum")]
 fn round_trip_of_200_ms_refuses_no_write() {
     run_scenario(|simulation, leader, followers| {
-        let [round_trip, lease_delay] = [200, 100].map(Duration::from_millis);
         for _ in 0..10 {
             let hosts = [followers[0], followers[1], leader];
-            assert_three_round_trips(simulation, hosts, round_trip, lease_delay);
+            assert_three_round_trips(simulation, hosts, Duration::from_millis(200));
         }
     });
 }
@@ -141,6 +131,7 @@ fn write_below_the_minimum_cluster_version_names_that_version_and_the_leader() {
         assert_eq!(error.code, ErrorCode::NoQuorum);
         let expected = format!("only version 2 from the leader `n{leader}`");
         assert!(error.message.contains(&expected), "{error}");
+        assert!(!error.message.contains("earlier release"), "{error}");
     });
     result.unwrap();
 }

@@ -15,7 +15,7 @@ use openraft::errors::RPCError;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::commit_filter::CommitFilter;
 use super::history::History;
@@ -36,7 +36,7 @@ const MAX_PIPELINED_ENTRY_COUNT: usize = 2048;
 /// the stream. The transport detects a dead peer by itself.
 const APPEND_TIMEOUT_FACTOR: u32 = 4;
 
-type AppendRequest = AppendEntriesRequest<RaftTypes>;
+pub(super) type AppendRequest = AppendEntriesRequest<RaftTypes>;
 pub(super) type AppendResponse = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
 /// A term in which this node led, and the last entry that a follower acknowledged in it.
@@ -137,8 +137,7 @@ pub(super) struct Replicator {
     pub peer: Peer,
     acknowledgement: Acknowledgement,
     pacer: Arc<ReadReplicaPacer>,
-    /// The earliest time of the next heartbeat to a read replica. `None` unless this sends heartbeats.
-    next_heartbeat_at: Option<Instant>,
+    sends_heartbeats: bool,
     /// Lets only one of several withheld acknowledgements send entries.
     later_entries_lock: tokio::sync::Mutex<()>,
 }
@@ -150,25 +149,23 @@ impl Replicator {
         pacer: Arc<ReadReplicaPacer>,
         sends_heartbeats: bool,
     ) -> Self {
-        let next_heartbeat_at = sends_heartbeats.then(Instant::now);
         Self {
             peer,
             acknowledgement,
             pacer,
-            next_heartbeat_at,
+            sends_heartbeats,
             later_entries_lock: Default::default(),
         }
     }
 
     /// Sends `requests` as they arrive, and yields their responses in the same order.
-    pub async fn replicate_entries(
-        &mut self,
+    pub fn replicate_entries(
+        &self,
         requests: impl Stream<Item = AppendRequest> + Send + 'static,
     ) -> BoxStream<'_, AppendResponse> {
-        self.limit_heartbeat_rate().await;
-        let client = &*self;
+        let client = self;
         let requests = stream::unfold(requests.boxed(), move |mut requests| async move {
-            let request = match client.next_heartbeat_at.is_none() && client.is_read_replica() {
+            let request = match client.is_read_replica() {
                 true => client.pacer.take_request(client.peer.id, &mut requests).await,
                 false => requests.next().await,
             };
@@ -213,7 +210,7 @@ impl Replicator {
         Ok(match reply {
             AppendReply::Matched(log_id) => {
                 // openraft commits nothing by the reply to a heartbeat.
-                if let Some(log_id) = log_id.filter(|_| self.next_heartbeat_at.is_none()) {
+                if let Some(log_id) = log_id.filter(|_| !self.sends_heartbeats) {
                     self.withhold_acknowledgement(process, vote, log_id).await?;
                 }
                 Ok(log_id)
@@ -236,7 +233,7 @@ impl Replicator {
         let acknowledged = acknowledged.filter(|_| acknowledged_term == term);
         // openraft sends the next heartbeat or probe only after this one has ended. Entries follow a
         // commit notification at once, and its timeout would interrupt them.
-        let is_blocking = self.next_heartbeat_at.is_some() || request.prev_log_id > acknowledged;
+        let is_blocking = self.sends_heartbeats || request.prev_log_id > acknowledged;
         let timeout = match request.entries.is_empty() && !is_pipelined && is_blocking {
             true => context.config.raft.leader_lease,
             false => context.config.raft.call_timeout * APPEND_TIMEOUT_FACTOR,
@@ -302,19 +299,9 @@ impl Replicator {
     }
 
     /// No quorum contains a read replica, so its messages yield to those of the voters.
-    fn is_read_replica(&self) -> bool {
+    pub fn is_read_replica(&self) -> bool {
         let view = self.peer.context.get_view();
         view.members.get(&self.peer.id).is_some_and(|member| !member.is_voting)
             && !view.is_voter(self.peer.id)
-    }
-
-    /// Spares a read replica the heartbeat that openraft sends for each read index.
-    async fn limit_heartbeat_rate(&mut self) {
-        if let Some(due_at) = self.next_heartbeat_at.filter(|_| self.is_read_replica()) {
-            sleep_until(due_at).await;
-            let factor = if self.peer.context.get_view().is_large() { 4 } else { 2 };
-            let interval = self.peer.context.config.raft.heartbeat_interval * factor;
-            self.next_heartbeat_at = Some(Instant::now() + interval);
-        }
     }
 }

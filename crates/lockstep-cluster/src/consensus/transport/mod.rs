@@ -2,6 +2,7 @@
 
 mod append;
 mod commit_filter;
+mod heartbeat;
 mod history;
 mod message;
 mod pacing;
@@ -13,9 +14,10 @@ use std::sync::Arc;
 
 pub(super) use append::MAX_ENTRIES_PER_MESSAGE;
 use append::{Acknowledgement, AppendResponse, Replicator};
-use futures::Stream;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use heartbeat::HeartbeatSender;
 pub(super) use history::History;
 use lockstep_types::NodeId;
 use message::Peer;
@@ -27,6 +29,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use pacing::ReadReplicaPacer;
+use parking_lot::Mutex;
 use snapshot::SnapshotTransfers;
 pub(super) use vote::{VoteHandler, skip_terms};
 
@@ -67,8 +70,9 @@ impl RaftNetwork {
         let peer = Peer { context: self.context.clone(), id, name, address };
         let acknowledgement = self.acknowledgements.entry(id).or_default().clone();
         let replicator =
-            Replicator::new(peer, acknowledgement, self.pacer.clone(), sends_heartbeats);
-        PeerClient { replicator, snapshots: self.snapshots.clone() }
+            Arc::new(Replicator::new(peer, acknowledgement, self.pacer.clone(), sends_heartbeats));
+        let heartbeats = sends_heartbeats.then(|| HeartbeatSender::new(replicator.clone()).into());
+        PeerClient { replicator, heartbeats, snapshots: self.snapshots.clone() }
     }
 }
 
@@ -85,7 +89,9 @@ impl RaftNetworkFactory<RaftTypes> for RaftNetwork {
 }
 
 pub(super) struct PeerClient {
-    replicator: Replicator,
+    replicator: Arc<Replicator>,
+    /// The mutex only makes the client `Sync`.
+    heartbeats: Option<Mutex<HeartbeatSender>>,
     snapshots: Arc<SnapshotTransfers>,
 }
 
@@ -108,7 +114,17 @@ impl RaftNetworkV2<RaftTypes> for PeerClient {
     where
         S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
     {
-        Box::pin(async { Ok(self.replicator.replicate_entries(requests).await) })
+        let responses = match &mut self.heartbeats {
+            None => self.replicator.replicate_entries(requests),
+            Some(sender) => {
+                stream::unfold((sender.get_mut(), requests), async |(sender, mut requests)| {
+                    let response = sender.send_heartbeat(requests.next().await?).await;
+                    Some((response, (sender, requests)))
+                })
+                .boxed()
+            }
+        };
+        Box::pin(std::future::ready(Ok(responses)))
     }
 
     async fn vote(

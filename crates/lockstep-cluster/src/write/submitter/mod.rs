@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use lockstep_tasks::{TaskOperation, TaskState, TaskSummary, TaskType};
 use lockstep_types::versions::MIN_CLUSTER_VERSION;
-use lockstep_types::{ApiError, ErrorCode, TaskUid};
+use lockstep_types::{ApiError, ENGINE_VERSION, ErrorCode, TaskUid};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
@@ -31,6 +31,7 @@ use super::messages::{
 };
 use super::registrar::Registrar;
 use crate::background_tasks::BackgroundTasks;
+use crate::consensus::Member;
 use crate::leader_call::AttemptError;
 use crate::node_context::NodeContext;
 use crate::placement::list_payload_recipients;
@@ -214,7 +215,7 @@ impl Writer {
         timeout(self.node.config.write_timeout, wait).await.map_err(|_| {
             let version = self.node.read_state(TaskState::cluster_version);
             match self.node.consensus.get_view().get_leader() {
-                Some(leader) => build_cluster_version_error(version, &leader.name),
+                Some(leader) => build_cluster_version_error(version, leader),
                 None => self.node.leader_calls.build_no_leader_error(),
             }
         })
@@ -304,11 +305,16 @@ impl Writer {
     }
 }
 
-fn build_cluster_version_error(version: u32, leader_name: &str) -> ApiError {
+fn build_cluster_version_error(version: u32, leader: &Member) -> ApiError {
+    let remedy = match leader.engine_version < ENGINE_VERSION {
+        true => "That leader is recorded with an earlier release: upgrade it",
+        false => "This node is still copying the log: retry the write, or send it to another node",
+    };
     let message = format!(
         "The write was not registered, because this release needs cluster version \
          {MIN_CLUSTER_VERSION}, and this node has applied only version {version} from the leader \
-         `{leader_name}`. If that leader runs an earlier release, upgrade it."
+         `{}`. {remedy}.",
+        leader.name
     );
     ApiError::new(ErrorCode::NoQuorum, message)
 }
