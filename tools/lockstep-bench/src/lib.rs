@@ -13,6 +13,8 @@ pub mod opensearch;
 pub mod price_lists;
 pub mod relevance;
 pub mod report;
+pub mod small_writes;
+pub mod soak;
 pub mod stress;
 pub mod target;
 pub mod tenants;

@@ -115,15 +115,21 @@ impl LocalCluster {
 
     /// Returns the user and system time of all nodes.
     pub fn read_cpu_time(&self) -> Result<Duration> {
+        Ok(self.read_cpu_times()?.into_iter().sum())
+    }
+
+    /// Returns the user and system time of each node.
+    pub fn read_cpu_times(&self) -> Result<Vec<Duration>> {
         let read_cpu_ticks = |process: &std::process::Child| {
             let status = std::fs::read_to_string(format!("/proc/{}/stat", process.id()))?;
             let user_and_system_ticks = status.split(' ').skip(13).take(2).map(str::parse::<u64>);
             anyhow::Ok(user_and_system_ticks.sum::<Result<u64, _>>()?)
         };
         // A tick is 10 ms.
-        Ok(Duration::from_millis(
-            10 * self.processes.iter().map(read_cpu_ticks).sum::<Result<u64>>()?,
-        ))
+        self.processes
+            .iter()
+            .map(|it| Ok(Duration::from_millis(10 * read_cpu_ticks(it)?)))
+            .collect()
     }
 
     /// Waits until the nodes use under half a core together, as they do once their merges have ended.

@@ -18,6 +18,8 @@ use lockstep_bench::local_cluster::{LocalCluster, LocalClusterOptions};
 use lockstep_bench::model::Model;
 use lockstep_bench::price_lists::{PriceListOptions, measure_price_lists};
 use lockstep_bench::relevance::{RelevanceOptions, measure_relevance};
+use lockstep_bench::small_writes::{SmallWriteOptions, measure_small_writes};
+use lockstep_bench::soak::{SoakOptions, run_soak};
 use lockstep_bench::stress::{StressOptions, run_stress};
 use lockstep_bench::target::{Target, TargetOptions};
 use lockstep_bench::workload::{Catalog, Mix, Revision};
@@ -58,6 +60,27 @@ enum Command {
         driver: DriverOptions,
         #[command(flatten)]
         options: PriceListOptions,
+    },
+    /// Start a local cluster, load it, and time thousands of small tasks a second.
+    #[command(mut_arg("bulk_megabytes", |it| it.default_value("0")))]
+    SmallWrites {
+        #[command(flatten)]
+        catalog: Catalog,
+        #[command(flatten)]
+        cluster: LocalClusterOptions,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        options: SmallWriteOptions,
+    },
+    /// Run the workload on a local cluster with spares, under bursts, slow nodes and lost hosts and zones.
+    Soak {
+        #[command(flatten)]
+        catalog: Catalog,
+        #[command(flatten)]
+        driver: DriverOptions,
+        #[command(flatten)]
+        options: SoakOptions,
     },
     /// Print the largest index's documents as NDJSON.
     Generate {
@@ -209,6 +232,15 @@ fn main() -> Result<()> {
                 .await
             })
         }
+        Command::SmallWrites { catalog, cluster, mut driver, options } => {
+            let cluster = LocalCluster::start(&cluster)?;
+            block_on(async {
+                let target = load_cluster(&cluster, catalog, &mut driver).await?;
+                let driver = Driver::new(target, catalog, driver).await?;
+                measure_small_writes(&cluster, &driver, &options).await
+            })
+        }
+        Command::Soak { catalog, driver, options } => block_on(run_soak(catalog, driver, &options)),
         Command::Generate { catalog, settings: true, .. } => {
             Ok(writeln!(std::io::stdout(), "{}", catalog.build_settings())?)
         }

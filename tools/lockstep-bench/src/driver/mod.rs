@@ -3,6 +3,7 @@
 
 mod reader;
 mod searches;
+mod stock_feed;
 mod updates;
 
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
+pub use self::stock_feed::{StockFeedOptions, StockFeedReport};
 use crate::audit::audit_answer;
 use crate::model::Model;
 use crate::report::{Latencies, Report};

@@ -16,7 +16,7 @@ pub enum Mix {
 
 impl Catalog {
     /// Samples a Zipf-distributed part. Popularity is unrelated to the id order.
-    pub(super) fn sample_popular_id(random: &mut Random, index_size: u64) -> u64 {
+    pub fn sample_popular_id(random: &mut Random, index_size: u64) -> u64 {
         // Ranks are grouped by 16, so the most popular part gets about 0.4% of an index's traffic.
         let rank = random.sample_zipf(index_size.div_ceil(16)) * 16 + random.sample_below(16);
         Random::from_key(&[rank]).sample_below(index_size)

@@ -10,6 +10,7 @@ mod network;
 mod node_faults;
 mod preload;
 mod process;
+mod repair;
 mod shards;
 
 use std::fs;

@@ -20,8 +20,7 @@ impl Cluster {
         }
         let mut cluster = Self::create(options).await?;
         for node in cluster.list_nodes() {
-            cluster.nodes[node].zone = node % ZONE_COUNT;
-            cluster.add_arguments(node, &["--zone", &format!("z{}", node % ZONE_COUNT)]);
+            cluster.assign_zone(node, node % ZONE_COUNT);
         }
         cluster.recover_all()?;
         for shard in 1..shard_count {
