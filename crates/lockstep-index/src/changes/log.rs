@@ -102,7 +102,8 @@ impl ChangeLog {
 
     pub(crate) fn add_pending_task(&mut self, uid: TaskUid, ids: ChangedIds) {
         if !ids.is_empty() {
-            self.pending_tasks.push((uid, ids));
+            let position = self.pending_tasks.partition_point(|(other_uid, _)| *other_uid < uid);
+            self.pending_tasks.insert(position, (uid, ids));
         }
     }
 

@@ -293,8 +293,15 @@ impl Engine {
             TaskRules { engine_version: batch.engine_version }.has_version_1_tasks();
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         let mut run = TaskRun::new(files, &self.foreground_pool);
-        for task in &batch.tasks {
+        for (offset, task) in batch.tasks.iter().enumerate() {
             let preparation = preparer.take_preparation(task);
+            let (rest, policy) = (&batch.tasks[offset..], &self.options.merge_policy);
+            if !has_version_1_rules
+                && let Some(outcome) = run.apply_combined_task(&mut version, rest, policy)?
+            {
+                outcomes.push(outcome);
+                continue;
+            }
             let is_small = is_small_task(&version, task);
             let may_join_run = is_small && preparation.is_none() && !has_version_1_rules;
             run.begin_task(&mut version, task, may_join_run);

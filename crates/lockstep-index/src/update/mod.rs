@@ -5,6 +5,7 @@
 //! result of those steps from an earlier version to the current one.
 
 mod change;
+mod combined;
 mod conflicts;
 mod indexes;
 mod key_case;
@@ -22,12 +23,14 @@ mod write;
 use std::io;
 use std::sync::Arc;
 
-use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, VerifiedPayload};
+use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, TaskUid, VerifiedPayload};
 use serde_json::json;
 
 use self::change::DocumentChange;
+use self::combined::apply_combined_tasks;
 pub(crate) use self::preparation::*;
 pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
+use crate::changes::ChangedIds;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;
 use crate::storage::FileStore;
@@ -42,6 +45,12 @@ pub(crate) struct TaskApplier<'a> {
     pub version: &'a mut Version,
     pub task: &'a TaskInput,
     pub preparation: Option<&'a Preparation>,
+}
+
+/// An index after some tasks, and the outcome and the changed ids of each.
+pub(crate) struct AppliedPrefix {
+    pub index: IndexView,
+    pub tasks: Vec<(TaskUid, TaskOutcome, ChangedIds)>,
 }
 
 /// Returns the `details` of a task that has led to `version`. Every value is a count of documents.
@@ -72,6 +81,28 @@ pub(crate) fn format_details(
         details["outdatedDocuments"] = counts.outdated.into();
     }
     Some(details.to_string())
+}
+
+/// Applies a prefix of the small `tasks` on the index `uid` together, and returns their outcomes.
+pub(crate) fn apply_task_prefix(
+    (files, merge_policy): (&FileStore, &MergePolicy),
+    version: &Version,
+    uid: &str,
+    tasks: &[&TaskInput],
+) -> io::Result<Option<AppliedPrefix>> {
+    let Some(index) = version.indexes.get(uid) else { return Ok(None) };
+    let rules = TaskRules { engine_version: version.engine_version };
+    let mut index = select_version_rules(index, version.engine_version);
+    let Some(effects) = apply_combined_tasks(files, &mut index, tasks, rules)? else {
+        return Ok(None);
+    };
+    plan_merges(&mut index, merge_policy, &files.limits);
+    let tasks = tasks.iter().zip(effects).map(|(task, (counts, ids))| {
+        let details_json =
+            task.operation.as_ref().and_then(|it| format_details(version, it, counts));
+        (task.uid, TaskOutcome { details_json, error: None }, ids)
+    });
+    Ok(Some(AppliedPrefix { index, tasks: tasks.collect() }))
 }
 
 impl<'a> TaskApplier<'a> {

@@ -103,6 +103,13 @@ impl Resolution {
         }
     }
 
+    /// Whether every document keeps its address, and no id gets a floor.
+    pub fn has_only_patches(&self) -> bool {
+        self.insertions.is_empty()
+            && self.summary.floors.is_empty()
+            && self.segments.iter().all(|changes| changes.deleted_ordinals.is_empty())
+    }
+
     pub fn shrink_buffers(&mut self) {
         for buffer in self.segments.iter_mut().flat_map(|changes| &mut changes.patch_buffers) {
             buffer.shrink_to_fit();

@@ -135,7 +135,7 @@ pub(super) fn write_resolution(
     Ok((segments, resolution.summary))
 }
 
-fn change_segment(
+pub(super) fn change_segment(
     builder: SegmentBuilder,
     mut segment: SegmentView,
     changes: SegmentChanges,

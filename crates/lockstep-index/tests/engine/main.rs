@@ -2,6 +2,7 @@
 
 mod bulk;
 mod change_log;
+mod combined_tasks;
 mod dotted_keys;
 mod equivalence;
 mod floors;
