@@ -301,6 +301,32 @@ async fn full_journal_falls_back_to_files_until_a_slot_is_free() {
 }
 
 #[tokio::test]
+async fn retained_payloads_that_fill_a_slot_get_no_files() {
+    let cluster = Cluster::start_with_journal(1, 8).await;
+    let member = &cluster.members[0];
+    let mut uploads = Vec::new();
+    for size_bytes in 1..=20 {
+        let upload = cluster.members[0].store.stage_upload(
+            futures::stream::iter([Ok(generate_content(size_bytes).into())]),
+            size_bytes as u64,
+            false,
+            None,
+        );
+        uploads.push((create_id(size_bytes), upload.await.unwrap()));
+    }
+    let group = Vec::from_iter(uploads.iter().map(|(id, upload)| (*id, &upload.descriptor)));
+    member.store.store_group_on_majority(&group, &[[0].into()]).await.unwrap();
+    let (id, upload) = (create_id(100), &uploads[0].1);
+    // Payloads move in the order of their arrival.
+    let later = cluster.store_upload(id, upload).await.unwrap();
+    wait_until(|| member.get_path(later).exists()).await;
+    for (id, upload) in group {
+        assert!(member.store.contains_payload(id));
+        assert!(!member.get_path(upload.build_reference(id)).exists(), "{id} has a file");
+    }
+}
+
+#[tokio::test]
 async fn concurrent_payloads_share_a_slot_until_all_are_deleted() {
     let cluster = Cluster::start_with_journal(2, 8).await;
     let member = &cluster.members[0];

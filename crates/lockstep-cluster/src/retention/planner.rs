@@ -255,6 +255,9 @@ impl RetentionPlanner {
                 true => state.next_unfinished_batch_uid(),
                 false => first_batch_within_budget,
             },
+            ends_silent_pins: retention_floor == get_retention_floor(state)
+                && state.retained_payloads().len() as u64
+                    > self.context.config.max_silent_pin_payload_count,
             pin_timeout: self.context.config.pin_timeout,
             now: self.context.clock.get_time_micros(),
         }

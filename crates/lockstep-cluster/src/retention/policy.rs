@@ -28,6 +28,8 @@ pub(super) struct RetentionInput {
     pub reports: BTreeMap<NodeId, RetentionReport>,
     /// The lowest retention floor at which the retained bytes fit in the budget.
     pub first_batch_within_budget: BatchUid,
+    /// Whether the floor retains too many payloads to wait for a silent member.
+    pub ends_silent_pins: bool,
     pub pin_timeout: Duration,
     pub now: TimestampMicros,
 }
@@ -87,7 +89,10 @@ fn update_record(input: &RetentionInput, id: NodeId) -> MemberRetention {
             record.last_progress_at = progress_at;
         }
     }
-    if input.now.saturating_sub(record.last_progress_at) >= timeout_micros {
+    let is_too_costly = input.ends_silent_pins
+        && !input.reports.contains_key(&id)
+        && record.pin == Some(input.retention_floor);
+    if is_too_costly || input.now.saturating_sub(record.last_progress_at) >= timeout_micros {
         record.pin = None;
     }
     record
@@ -114,11 +119,28 @@ mod tests {
             checkpoint_sets: [[1, 2, 3].into()].into(),
             reports: (1..).zip(checkpoints.map(create_report)).collect(),
             first_batch_within_budget: 0,
+            ends_silent_pins: false,
             pin_timeout: PIN_TIMEOUT,
             now: 1,
         };
         modify(&mut input);
         plan_retention(&input)
+    }
+
+    #[test]
+    fn many_payloads_end_only_a_silent_pin_that_holds_the_floor() {
+        let plan_floor = |checkpoints, retention_floor| {
+            let modify = |input: &mut RetentionInput| {
+                (input.ends_silent_pins, input.retention_floor) = (true, retention_floor)
+            };
+            plan_with(checkpoints, modify).retention_floor
+        };
+        assert_eq!([plan_floor([30, 20], 7), plan_floor([30, 20], 5)], [20, 7]);
+        let plan = plan_with([30, 20], |input| {
+            (input.ends_silent_pins, input.retention_floor) = (true, 7);
+            input.reports.insert(3, RetentionReport::default());
+        });
+        assert_eq!(plan.retention_floor, 7, "member 3 is catching up");
     }
 
     #[test]

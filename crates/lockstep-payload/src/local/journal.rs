@@ -2,7 +2,7 @@
 //!
 //! Overwriting a slot takes one fsync and changes no file system metadata, whereas a file of its own
 //! takes an inode, a block and two fsyncs. Most payloads are deleted within seconds and never get
-//! a file. The others move to one, which frees their slot.
+//! a file. The others move to one, which frees their slot, unless they share it with many others.
 //!
 //! A record is a checksum, the id's term and sequence, the content's length and the content. The
 //! records of one fsync share slots, and a slot is free once all of its records are deleted. A freed
@@ -30,6 +30,8 @@ use crate::compute_hash;
 /// A multiple of the page size, so that a torn write damages no other slot.
 const SLOT_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = blake3::OUT_LEN + 8 + 8 + 4;
+/// Freeing a slot with this many records would take twice as many fsyncs, so it stays while it can.
+const MIN_DENSE_RECORD_COUNT: usize = 8;
 
 pub(crate) struct Journal {
     path: PathBuf,
@@ -49,6 +51,8 @@ struct Slots {
     record_counts: BTreeMap<usize, usize>,
     /// The slot index and the content of each record.
     records: BTreeMap<PayloadId, (usize, VerifiedPayload)>,
+    /// The sum of their sizes.
+    record_bytes: u64,
     unreadable_indexes: BTreeSet<usize>,
     /// Until [`Journal::sync_file`] sets it, the records are only readable, and no slot is written.
     is_synced: bool,
@@ -60,6 +64,7 @@ impl Slots {
         if let btree_map::Entry::Vacant(entry) = self.records.entry(id) {
             entry.insert((slot_index, VerifiedPayload { hash, bytes: Arc::new(bytes.to_vec()) }));
             *self.record_counts.entry(slot_index).or_default() += 1;
+            self.record_bytes += bytes.len() as u64;
         }
     }
 
@@ -218,6 +223,21 @@ impl Journal {
         records.map(|(id, (_, content))| (*id, get_bytes(content).len() as u64)).collect()
     }
 
+    /// Returns the number of payloads and the sum of their sizes in bytes.
+    pub fn measure_records(&self) -> (u64, u64) {
+        let slots = self.slots.lock();
+        (slots.records.len() as u64, slots.record_bytes)
+    }
+
+    /// Whether `id` has a densely used slot, and a quarter of the slots are left for new records.
+    pub fn can_keep_record(&self, id: PayloadId) -> bool {
+        let slots = self.slots.lock();
+        slots.is_synced
+            && slots.record_counts.len() < slots.max_count / 4 * 3
+            && (slots.records.get(&id))
+                .is_some_and(|(index, _)| slots.record_counts[index] >= MIN_DENSE_RECORD_COUNT)
+    }
+
     pub fn count_used_slots(&self) -> usize {
         self.slots.lock().record_counts.len()
     }
@@ -308,7 +328,8 @@ impl Journal {
 
     pub fn remove_record(&self, id: PayloadId) {
         let mut slots = self.slots.lock();
-        if let Some((slot_index, _)) = slots.records.remove(&id) {
+        if let Some((slot_index, content)) = slots.records.remove(&id) {
+            slots.record_bytes -= get_bytes(&content).len() as u64;
             slots.record_counts.entry(slot_index).and_modify(|count| *count -= 1);
             slots.free_slot_if_empty(slot_index);
         }

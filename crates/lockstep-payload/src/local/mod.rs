@@ -253,13 +253,11 @@ impl PayloadFiles {
         sizes.into_iter().collect()
     }
 
-    /// Returns the length of [`Self::list_files`] and the sum of its sizes, without building it.
+    /// Returns the number of payloads and the sum of their sizes. One that is moving to a file counts twice.
     pub fn measure_files(&self) -> (u64, u64) {
-        let (records, entries) = (self.journal.list_records(), self.entries.lock());
-        let records = records.into_iter().filter(|(id, _)| !entries.contains_key(id));
-        let sizes =
-            records.map(|(_, size)| size).chain(entries.values().map(|entry| entry.size_bytes));
-        sizes.fold((0, 0), |(count, total_bytes), size| (count + 1, total_bytes + size))
+        let (journal_totals, entries) = (self.journal.measure_records(), self.entries.lock());
+        let sizes = entries.values().map(|entry| entry.size_bytes);
+        sizes.fold(journal_totals, |(count, total_bytes), size| (count + 1, total_bytes + size))
     }
 
     pub fn generate_staging_path(&self) -> PathBuf {
@@ -315,7 +313,9 @@ impl PayloadFiles {
                 sleep_until(due_at + EVICTION_INTERVAL).await;
             }
             let Some(files) = files.upgrade() else { return };
-            if files.journal.get_content(id).is_some() {
+            if files.journal.can_keep_record(id) {
+                files.schedule_eviction(id);
+            } else if files.journal.get_content(id).is_some() {
                 files.evict_from_journal(id).await;
             }
         }
