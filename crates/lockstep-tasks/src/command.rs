@@ -141,29 +141,32 @@ impl TaskOperation {
 pub struct RegisterTask {
     pub operation: TaskOperation,
     /// The task's `details` JSON object before it has an outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details_json: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub custom_metadata: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payload: Option<PayloadRef>,
     /// `TaskState::membership_epoch` when the payload's majority was counted (I6).
     pub membership_epoch: u64,
     pub idempotency_key: IdempotencyKey,
     pub timestamp: TimestampMicros,
     /// Names the write's queue entry, if it has one.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<RequestId>,
     /// Set only in the logs of earlier releases. This entry is fenced if that write is still in the
     /// queue.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub preceding_request_id: Option<RequestId>,
     /// The API key of the request, unless that is the master key. The entry is rejected if the key
     /// no longer exists.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authorizing_key_uid: Option<String>,
     /// From cluster version 3, the entry is rejected if this key was deleted, even if its uid exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authorizing_key: Option<ApiKeyIdentity>,
     /// Set by the migration: the task applies under this engine version, whatever its batch names.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub engine_version: Option<u32>,
     /// For a task that `restore-index` repeats, the time that the index sees in place of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -47,6 +47,7 @@ pub(super) struct Submission {
     pub submitter: String,
     /// The leader sets the payload, the membership epoch, the timestamp and the queue fields.
     pub record: RegisterTask,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upload: Option<UploadDescriptor>,
     /// The indexes on which the write is ordered.
     pub index_uids: Vec<String>,
@@ -60,10 +61,10 @@ pub(super) struct Submission {
     /// Whether the client was still waiting after a leader had answered that the write is queued.
     pub is_confirmed: bool,
     /// `None` for a held write, and for a retry that has joined a queued write.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrival: Option<ArrivalClaim>,
     /// A lower bound of when the first attempt of this term was sent.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent_at: Option<LeaderTime>,
     /// These three fields are for release 0.3.0. See [`super::previous_release`].
     pub age: Duration,
@@ -72,26 +73,26 @@ pub(super) struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrival_stamp: Option<ArrivalStamp>,
     /// The token of the last `Positioned`. `is_abandoned` was determined after that answer.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position_token: Option<u64>,
     /// The `Content-Length` of a reserved write.
     #[serde(default)]
     pub declared_bytes: u64,
     /// As in `TaskRequest`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub changes_version_attribute: bool,
     /// As in `TaskRequest`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_unapplied_task_uid: Option<TaskUid>,
     /// As in `TaskRequest`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub validation_error: Option<ApiError>,
     /// The request's hash under the opposite `allow_index_creation`. That is a permission of the API
     /// key, which may have been created again with other actions before a retry.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alternate_request_hash: Option<[u8; 16]>,
     /// The hash of the client's idempotency key for a reserved write.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reserved_key: Option<[u8; 16]>,
 }
 

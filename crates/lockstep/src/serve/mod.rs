@@ -29,7 +29,8 @@ use crate::data_directory::{DataDirectoryLock, INDEX_DIRECTORY_NAME, lock_data_d
 use crate::signal::{listen_for_hangup, listen_for_termination};
 
 /// Cluster code has its own runtime, so that search load never delays Raft.
-const CLUSTER_WORKER_COUNT: usize = 2;
+/// It has one worker for every two cores, within these bounds. A leader needs two for 10,000 writes a second.
+const CLUSTER_WORKER_COUNTS: (usize, usize) = (2, 4);
 /// Enough for a load balancer that checks health every second or two.
 const DEFAULT_SHUTDOWN_DELAY_MS: u64 = 3000;
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -98,9 +99,11 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
     let peer_listener = TcpListener::bind(peer_address)
         .with_context(|| format!("cannot bind --peer-addr {peer_address}"))?;
 
+    let (min_count, max_count) = CLUSTER_WORKER_COUNTS;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let cluster_runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("cluster")
-        .worker_threads(CLUSTER_WORKER_COUNT)
+        .worker_threads(core_count.div_ceil(2).clamp(min_count, max_count))
         .on_thread_start(lockstep_runtime::system::shorten_time_slice)
         .enable_all()
         .build()?;

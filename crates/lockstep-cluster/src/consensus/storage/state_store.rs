@@ -31,6 +31,8 @@ use crate::consensus::types::{
 
 /// Differs from every key of [`TaskState`].
 const HEADER_KEY: &[u8] = &[0xfe];
+/// The state is also synced after this many entries, because encoding their changes blocks all readers.
+const MAX_UNSYNCED_ENTRY_COUNT: u64 = 1024;
 
 pub type Snapshot = SnapshotOf<RaftTypes, SnapshotData>;
 
@@ -323,6 +325,9 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         while let Some((entry, responder)) = entries.try_next().await? {
             // Cancelation and deletion may visit a million tasks.
             let is_long = matches!(&entry.payload, EntryPayload::Normal(Command::RegisterTask(task)) if !matches!(task.operation, TaskOperation::Index(_)));
+            if (entry.log_id.index + 1).is_multiple_of(MAX_UNSYNCED_ENTRY_COUNT) {
+                self.store.sync_requested.notify_one();
+            }
             let apply_entry = || {
                 let mut state = self.store.state.write();
                 let reply = state.apply_entry(entry);

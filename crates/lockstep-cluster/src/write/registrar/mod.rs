@@ -135,7 +135,7 @@ impl Registrar {
     /// Runs one attempt. It ends when the write is decided, or has been listed for a poll interval.
     pub(super) async fn handle_submission(
         &self,
-        submission: Submission,
+        submission: Box<Submission>,
         term: u64,
         deadline: Instant,
     ) -> Outcome {
@@ -145,7 +145,7 @@ impl Registrar {
             (!submission.record.idempotency_key.is_generated).then(|| submission.clone());
         let (responder, mut response) = oneshot::channel();
         let attempt = Attempt { submission, received_at, deadline, responder };
-        self.sender.send(Event::Attempt(attempt.into())).map_err(|_| AttemptError::NotLeader)?;
+        self.sender.send(Event::Attempt(attempt)).map_err(|_| AttemptError::NotLeader)?;
         let outcome = loop {
             if let Ok(outcome) = timeout(get_poll_interval(&self.config), &mut response).await {
                 break outcome.unwrap_or(Err(AttemptError::OutcomeUnknown));

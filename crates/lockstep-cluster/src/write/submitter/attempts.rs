@@ -49,7 +49,8 @@ pub(super) struct LocalState {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SubmitTask {
-    pub submission: Submission,
+    /// Boxed, because every future of an attempt holds a copy of this struct.
+    pub submission: Box<Submission>,
     #[serde(skip)]
     pub local: LocalState,
 }

@@ -103,7 +103,7 @@ pub(super) fn build_submission(
     submitter: String,
     upload: Option<UploadDescriptor>,
     details_json: Option<String>,
-) -> Result<Submission, ApiError> {
+) -> Result<Box<Submission>, ApiError> {
     let payload_hash = upload.as_ref().map(|upload| upload.hash);
     let key = build_idempotency_key(&request, request_id, payload_hash);
     let alternate_request_hash = invert_index_creation(&request)
@@ -123,7 +123,7 @@ pub(super) fn build_submission(
         ..RegisterTask::new(request.operation, key)
     };
     check_record_size(&record)?;
-    Ok(Submission {
+    Ok(Box::new(Submission {
         request_id,
         submitter,
         record,
@@ -146,7 +146,7 @@ pub(super) fn build_submission(
         validation_error: request.validation_error,
         alternate_request_hash,
         reserved_key: None,
-    })
+    }))
 }
 
 fn build_idempotency_key(

@@ -1,7 +1,6 @@
 //! Handles the attempts of submitters: gives a write its position, takes its content and confirms it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_tasks::{
@@ -24,7 +23,7 @@ use crate::write::registrar::order::{OrderedWrite, Phase, Position};
 pub const MAX_UNLISTED_WRITE_COUNT: usize = 4096;
 
 pub(in crate::write::registrar) struct Attempt {
-    pub submission: Submission,
+    pub submission: Box<Submission>,
     /// On the boot clock.
     pub received_at: Duration,
     pub deadline: Instant,
@@ -224,7 +223,7 @@ impl Session<'_> {
     fn accept_submission(
         &mut self,
         position: Position,
-        mut submission: Submission,
+        mut submission: Box<Submission>,
         received_at: Duration,
         deadline: Instant,
     ) {
@@ -242,7 +241,7 @@ impl Session<'_> {
             _ if submission.upload.is_some() => WriteState::Unstored(Instant::now()),
             _ => WriteState::Ready,
         };
-        entry.submission = Some(Arc::new(submission));
+        entry.submission = Some(submission.into());
         (entry.times.received_at, entry.times.submitted_at) = (received_at, Instant::now());
         self.set_keys(position, true);
         self.estimate_cost(position);

@@ -53,14 +53,17 @@ const MAX_EVENTS_PER_PASS: usize = 256;
 
 /// With this many unlisted writes, passes are spaced, so that their writes share messages and fsyncs.
 const MIN_GROUPED_WRITE_COUNT: usize = 12;
+/// A pass costs about 25 messages, so the interval grows with the writes that can share them.
+const PASS_INTERVAL_PER_WRITE: Duration = Duration::from_micros(50);
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PASS_INTERVAL: Duration = Duration::from_millis(4);
 
 /// A task that is loaded from the task state has its uid as its position.
 const FIRST_POSITION: Position = 1 << 62;
 
 /// What the submitters send.
 pub(super) enum Event {
-    Attempt(Box<Attempt>),
+    Attempt(Attempt),
     Poll(Poll),
     KeyQuery(Vec<ClientKey>, oneshot::Sender<Vec<bool>>),
 }
@@ -154,8 +157,7 @@ impl<'a> Session<'a> {
         });
         first_events.into_iter().for_each(|event| self.handle_event(event));
         loop {
-            let (next_pass_at, delay) =
-                (Instant::now() + MIN_PASS_INTERVAL, self.schedule_writes());
+            let (started_at, delay) = (Instant::now(), self.schedule_writes());
             self.append_commands().await?;
             tokio::select! {
                 biased;
@@ -166,7 +168,10 @@ impl<'a> Session<'a> {
                 Some(event) = events.recv() => self.handle_event(event),
                 () = sleep(delay) => {}
             }
-            if self.entries.len() - self.listed_count >= MIN_GROUPED_WRITE_COUNT
+            let write_count = self.entries.len() - self.listed_count;
+            let interval = PASS_INTERVAL_PER_WRITE * write_count as u32;
+            let next_pass_at = started_at + interval.clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL);
+            if write_count >= MIN_GROUPED_WRITE_COUNT
                 && events.len() < MAX_EVENTS_PER_PASS
                 && Instant::now() < next_pass_at
             {
@@ -187,7 +192,7 @@ impl<'a> Session<'a> {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Attempt(attempt) => self.handle_attempt(*attempt),
+            Event::Attempt(attempt) => self.handle_attempt(attempt),
             Event::Poll(poll) => self.handle_poll(poll),
             Event::KeyQuery(keys, responder) => {
                 drop(responder.send(keys.iter().map(|key| self.is_key_known(key)).collect()));
