@@ -26,6 +26,8 @@ groups:
       - alert: LockstepMemberNotReplaced
         expr: max(lockstep_unreplaced_members) > 0
         for: 1m
+      - alert: LockstepMemberReplaced
+        expr: sum(increase(lockstep_repairs_total[15m])) > 0
       - alert: LockstepReplacementSlow
         expr: max(lockstep_running_replacements) > 0
         for: 1h

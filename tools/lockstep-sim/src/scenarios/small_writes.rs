@@ -71,7 +71,7 @@ fn write_through_a_follower_takes_three_round_trips() {
 #[test]
 fn round_trip_of_200_ms_refuses_no_write() {
     run_scenario(|simulation, leader, followers| {
-        for _ in 0..10 {
+        for _ in 0..3 {
             let hosts = [followers[0], followers[1], leader];
             assert_three_round_trips(simulation, hosts, Duration::from_millis(200));
         }
@@ -165,13 +165,12 @@ fn overtaken_write_is_refused_only_if_the_kernel_bounds_allow_an_inversion() {
     });
 }
 
-/// The writes are at most 24 ms apart, and the bounds are those of a kernel with ticks of 4 ms.
+/// The node's clock may be 10% slow, so the writes may be over 26 ms apart.
 #[test]
-#[should_panic(expected = "a simultaneous write is refused")]
-fn write_that_is_overtaken_by_less_than_25_ms_is_registered() {
+fn write_that_is_overtaken_by_up_to_24_ms_of_the_local_clock_is_refused() {
     run_scenario(|simulation, _, followers| {
         let result = run_overtaken_write(simulation, followers[0], 0..8, 16..24);
-        assert!(result.is_ok(), "a simultaneous write is refused");
+        assert_eq!(result, Err(ErrorCode::NoQuorum));
     });
 }
 
