@@ -1,6 +1,7 @@
 //! Settings changes. Reindexing rebuilds only the text or column sections that a change affects,
 //! and keeps document sections and ordinals.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::segment::{DerivedSections, LiveSet, MergeSource, SegmentBuilder};
 use crate::storage::FileStore;
 use crate::task_error::{TaskError, split_error};
 use crate::versioning::change_version_settings;
-use crate::{IndexView, SegmentView, SettingsPatch, iterate_fields};
+use crate::{IndexView, SegmentView, Settings, SettingsPatch, get_top_level_name, iterate_fields};
 
 /// A new segment counts as one changed document for this many of its bytes.
 const SEGMENT_BYTES_PER_CHANGE: u64 = 256;
@@ -100,6 +101,22 @@ fn has_sections_for(prepared: &IndexView, index: &IndexView, schema: &Schema) ->
         && prepared.schema.has_same_columns(schema)
 }
 
+/// Whether the columns of `schema` differ from those of `index` only by added attributes that no live
+/// document has. A rebuild would give those no values, and later writes follow `schema`.
+fn adds_only_absent_columns(index: &IndexView, schema: &Schema) -> bool {
+    let names = index.metadata.totals.field_counts.keys().map(|name| get_top_level_name(name));
+    let names = HashSet::<_>::from_iter(names);
+    let may_be_present =
+        |pattern: &String| pattern.contains('*') || names.contains(get_top_level_name(pattern));
+    let old = index.settings();
+    let old_patterns = HashSet::<_>::from_iter(old.iterate_column_patterns());
+    let is_kept = |pattern: &String| may_be_present(pattern) || old_patterns.contains(&**pattern);
+    let mut reduced = Settings { synonyms: Default::default(), ..schema.settings.clone() };
+    reduced.filterable_attributes.retain(|rule| rule.patterns().iter().any(is_kept));
+    reduced.sortable_attributes.retain(is_kept);
+    schema.with_settings(reduced).has_same_columns(&index.schema)
+}
+
 /// Applies `patch` and returns whether it reindexed.
 pub(super) fn update_settings(
     files: &FileStore,
@@ -115,6 +132,7 @@ pub(super) fn update_settings(
     }
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);
+    let keeps_columns = !rebuilds_columns || adds_only_absent_columns(index, &schema);
     let prepared = prepared.map(|it| &it.result).filter(|it| has_sections_for(it, index, &schema));
     change_version_settings(index, &schema.settings, rebuilds_columns);
     index.schema = schema;
@@ -123,7 +141,7 @@ pub(super) fn update_settings(
     }
 
     let builder = SegmentBuilder::new(files, index);
-    let sections = DerivedSections { text: rebuilds_text, columns: rebuilds_columns };
+    let sections = DerivedSections { text: rebuilds_text, columns: !keeps_columns };
     let find_prepared = |segment: &SegmentView| prepared?.find_segment(segment);
     let mut segments = map_in_parallel(index.segments.clone(), |mut segment| {
         if !rebuilds_text && find_prepared(&segment).is_none() {

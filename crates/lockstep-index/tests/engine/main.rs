@@ -1,5 +1,6 @@
 //! Tests of the index engine through its public interface.
 
+mod absent_columns;
 mod bulk;
 mod change_log;
 mod combined_tasks;
