@@ -87,3 +87,18 @@ took 4.8% of a search, or about 15 µs, and a function of one instruction took 0
 | The files that a server writes miss huge pages | 97% of their mapped bytes have them on ext4. A tmpfs had none | Nothing to gain on a disk |
 | Decoding a document waits for the addresses of its stores | In a model with 40 dictionaries, a token takes 15 ns, 5.6 with the existing prefetch, and 4.9 with eight loads before their stores | Not built: 0.6% of a search. The time is cache misses |
 | A search makes needless system calls | Beyond its read and write, one poll of the file watcher, 0.4%. Waking the client takes 8% on loopback | Not changed |
+
+## The other rows
+
+The storefront mix on one index of 3 million listings takes 1,210 µs in the engine with AVX2 and without the profile (one run on the busy Xeon).
+
+| Part | Share | What stands in the way |
+| --- | --- | --- |
+| Counting the facets of a broad text that is not cached | 15% | One row for each match, read from memory at the core's bandwidth. Only stored counts would avoid it |
+| Other matches, rows and facet counts | 30% | The same gathers and vector scans, for each facet of each query |
+| Highlighting every attribute | 19% | Flat over tokenizing, matching and the walk of nested arrays |
+| Lookups and ranking | 20% | As in the reference mix |
+
+In another run, requests 1,001-5,000 after the start took 1,930 µs. **A restarted node's caches are still cold**, and nothing was built for that
+or for a facet search on a unique attribute. Adding a filterable or sortable attribute that no document has now keeps the column sections,
+and rebuilds only the overlays. That was tested, but not timed.
