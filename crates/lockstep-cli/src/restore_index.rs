@@ -354,6 +354,9 @@ impl IndexRestore<'_> {
         shards.retain(|shard| shard.index_uids.contains(index_uid));
         if !shards.is_empty() {
             creation["shards"] = shards.iter().map(|shard| shard.id).collect();
+            let path = format!("/indexes/{index_uid}/stats");
+            let stats = self.submitter.fetch_json(Method::GET, &path, None).await?;
+            creation["replicated"] = (stats["replicated"] == true).into();
         }
         let creation = TaskRequest::from_json(Method::POST, "/indexes".into(), &creation);
         let created_at = run_upload_task(creation).await?["enqueuedAt"].take();

@@ -175,6 +175,8 @@ pub struct IndexView {
     pub(crate) queued_folds: BTreeMap<GroupId, Arc<PendingMerge>>,
     /// The ids that the current task has changed, until the change log takes them.
     pub(crate) changed_ids: Option<Box<ChangedIds>>,
+    /// Present in the view of a search with price lists, also on a node without segments.
+    pub(crate) priced_attribute: Option<Arc<str>>,
 }
 
 impl IndexView {
@@ -200,6 +202,7 @@ impl IndexView {
             pending_merges: BTreeMap::new(),
             queued_folds: BTreeMap::new(),
             changed_ids: None,
+            priced_attribute: None,
         }
     }
 

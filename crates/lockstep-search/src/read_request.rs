@@ -49,8 +49,10 @@ impl ReadRequest {
             | Self::FacetSearch { index_uid, .. }
             | Self::Fetch { index_uid, .. } => Either::Right([index_uid].into_iter()),
         };
-        let placements = index_uids.filter_map(|uid| version.indexes.get(uid)?.get_placement());
-        placements.flat_map(|placement| placement.list_shards()).collect()
+        index_uids
+            .filter_map(|uid| version.indexes.get(uid))
+            .flat_map(|it| it.list_read_shards())
+            .collect()
     }
 
     /// Appends the response of a request that [`is_local`](Self::is_local) to `output`. Returns one

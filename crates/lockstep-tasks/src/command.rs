@@ -179,7 +179,7 @@ pub struct RegisterTask {
     pub changes_version_attribute: bool,
     /// The `shards` of an index creation. The entry is rejected unless all of them exist.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub requested_shards: Option<BTreeSet<ShardId>>,
+    pub requested_shards: Option<lockstep_types::Placement>,
 }
 
 impl RegisterTask {

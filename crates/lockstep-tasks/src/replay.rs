@@ -47,7 +47,7 @@ pub struct ReplayTask {
     pub split: Option<Box<ShardSplit>>,
     /// As in `RegisterTask`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub requested_shards: Option<BTreeSet<ShardId>>,
+    pub requested_shards: Option<lockstep_types::Placement>,
     /// The shards that the task involves, once it is in a batch that needs a decision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards: Option<BTreeSet<ShardId>>,

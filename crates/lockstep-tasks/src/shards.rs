@@ -94,7 +94,7 @@ impl TaskState {
     pub fn list_operation_shards(
         &self,
         operation: &IndexOperation,
-        requested_shards: Option<&BTreeSet<ShardId>>,
+        requested_shards: Option<&Placement>,
     ) -> BTreeSet<ShardId> {
         self.place_indexes(operation, requested_shards, &mut BTreeMap::new())
     }
@@ -103,7 +103,7 @@ impl TaskState {
     pub fn check_shards_are_available(
         &self,
         operation: &IndexOperation,
-        requested_shards: Option<&BTreeSet<ShardId>>,
+        requested_shards: Option<&Placement>,
     ) -> Result<(), ApiError> {
         if self.header.shards.suspensions.is_empty() {
             return Ok(());
@@ -118,13 +118,13 @@ impl TaskState {
     pub(crate) fn place_indexes(
         &self,
         operation: &IndexOperation,
-        requested_shards: Option<&BTreeSet<ShardId>>,
+        requested_shards: Option<&Placement>,
         batch_placements: &mut BTreeMap<String, Placement>,
     ) -> BTreeSet<ShardId> {
         let index_uids = operation.list_index_uids();
         let find_placement = |uid: &&str| batch_placements.get(*uid).or(self.get_placement(uid));
         let default_placement = (index_uids.iter().find_map(find_placement).cloned())
-            .or_else(|| Placement::from_shards(requested_shards?))
+            .or_else(|| requested_shards.cloned())
             .or_else(|| self.get_expected_placement(index_uids.first()?).cloned())
             .unwrap_or_else(|| self.select_new_placement(batch_placements));
         let mut shards = BTreeSet::from_iter(default_placement.list_shards());

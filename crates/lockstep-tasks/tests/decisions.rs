@@ -51,7 +51,7 @@ impl Log {
             let operation =
                 IndexOperation::CreateIndex { index_uid: index_uid.into(), primary_key: None };
             let mut record = log.build_unique_record(TaskOperation::Index(operation));
-            record.requested_shards = Some(shards.iter().copied().collect());
+            record.requested_shards = Placement::from_shards(&shards.iter().copied().collect());
             log.register_record(record);
             log.decide_batch();
         }

@@ -12,10 +12,11 @@ pub type ShardId = u32;
 /// The index engine's hash tables use the seed 0, and need uniform hashes within each partition.
 const PLACEMENT_SEED: u64 = 1;
 
-/// The shards of one index. Each owns a range of the hashes of the document ids.
+/// The shards of one index. Each owns a range of the hashes of the document ids, unless the index is
+/// *replicated*, so that each has all documents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The first hash of each range, ascending from 0, and its shard.
+    /// The first hash of each range, ascending from 0, and its shard. All are 0 in a replicated index.
     ranges: Vec<(u32, ShardId)>,
 }
 
@@ -31,6 +32,25 @@ impl Placement {
         (!shards.is_empty()).then(|| Self { ranges: ranges.collect() })
     }
 
+    /// Gives each of the shards the whole index.
+    pub fn into_replicated(self) -> Self {
+        Self { ranges: self.list_shards().map(|shard| (0, shard)).collect() }
+    }
+
+    /// Whether several shards have the whole index.
+    pub fn is_replicated(&self) -> bool {
+        matches!(self.ranges[..], [_, (0, _), ..])
+    }
+
+    pub fn is_whole_in(&self, shard: ShardId) -> bool {
+        self.get_only_shard() == Some(shard) || (self.is_replicated() && self.contains(shard))
+    }
+
+    /// Whether each shard of `other` has the whole of this index.
+    pub fn is_whole_beside(&self, other: &Self) -> bool {
+        other.list_shards().all(|shard| self.is_whole_in(shard))
+    }
+
     /// Returns each shard once.
     pub fn list_shards(&self) -> impl ExactSizeIterator<Item = ShardId> + '_ {
         self.ranges.iter().map(|(_, shard)| *shard)
@@ -40,12 +60,12 @@ impl Placement {
         self.list_shards().any(|owner| owner == shard)
     }
 
-    /// Returns the shard that has the whole index, or `None` if the index is partitioned.
+    /// Returns the shard that has the whole index, or `None` if it has several shards.
     pub fn get_only_shard(&self) -> Option<ShardId> {
         (self.ranges.len() == 1).then(|| self.ranges[0].1)
     }
 
-    /// Returns the owner of a document. Stored data depends on this hash function.
+    /// Returns an owner of a document. Stored data depends on this hash function.
     pub fn find_shard(&self, document_id: &[u8]) -> ShardId {
         let hash = twox_hash::XxHash3_64::oneshot_with_seed(PLACEMENT_SEED, document_id) as u32;
         self.ranges[self.ranges.partition_point(|(first_hash, _)| *first_hash <= hash) - 1].1
@@ -80,6 +100,28 @@ pub struct ShardSplit {
     /// `target` takes half of what `source` has of these indexes, unless they are moved.
     #[serde(default)]
     pub halved_indexes: BTreeSet<String>,
+}
+
+impl ShardSplit {
+    /// Returns the placement of the index `uid` after the split. Each partition of a catalog needs all
+    /// of its prices, so a whole index that `has_prices` is copied instead of halved.
+    pub fn compute_placement(
+        &self,
+        uid: &str,
+        mut placement: Placement,
+        has_prices: bool,
+    ) -> Placement {
+        let is_copied =
+            placement.is_replicated() || (has_prices && placement.get_only_shard().is_some());
+        if self.moved_indexes.contains(uid) {
+            placement.move_range(self.source, self.target);
+        } else if self.halved_indexes.contains(uid) && !is_copied {
+            placement.halve_range(self.source, self.target);
+        } else if self.halved_indexes.contains(uid) && placement.contains(self.source) {
+            placement.ranges.push((0, self.target));
+        }
+        placement
+    }
 }
 
 /// What a task found in the whole of its index, such as the first failing row. Engine-defined.

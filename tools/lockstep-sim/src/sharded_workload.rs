@@ -56,7 +56,7 @@ impl Simulation {
 pub fn create_index_creation(index_uid: &str, shards: &[ShardId]) -> TaskRequest {
     let operation = IndexOperation::CreateIndex { index_uid: index_uid.into(), primary_key: None };
     TaskRequest {
-        requested_shards: (!shards.is_empty()).then(|| shards.iter().copied().collect()),
+        requested_shards: lockstep_types::Placement::from_shards(&shards.iter().copied().collect()),
         ..TaskRequest::new(TaskOperation::Index(operation))
     }
 }

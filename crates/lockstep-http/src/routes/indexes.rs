@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::json;
 
-use super::shards::check_index_shards;
+use super::shards::{check_index_shards, describe_placement};
 use crate::Api;
 use crate::auth::Access;
 use crate::parameters::Pagination;
@@ -34,6 +34,7 @@ pub(super) struct IndexCreation {
     uid: String,
     primary_key: Option<String>,
     shards: Option<Vec<ShardId>>,
+    is_replicated: Option<bool>,
 }
 
 impl Parameters for IndexCreation {
@@ -45,6 +46,8 @@ impl Parameters for IndexCreation {
         fields
             .add("shards", &mut self.shards, ErrorCode::BadRequest)
             .describe("The shards that hold the index. With several, it is partitioned.");
+        (fields.add("replicated", &mut self.is_replicated, ErrorCode::BadRequest))
+            .describe("Whether each of `shards` holds all documents, as the price index of a partitioned catalog must.");
     }
 }
 
@@ -115,12 +118,13 @@ pub(super) fn parse_get_index(_: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
 }
 
 pub(super) async fn create_index(api: &Api, request: &mut Request, access: &Access) -> ApiResult {
-    let IndexCreation { uid: index_uid, primary_key, shards } = request.read_parameters().await?;
+    let IndexCreation { uid: index_uid, primary_key, shards, is_replicated } =
+        request.read_parameters().await?;
     access.check_body_index_uid(&index_uid)?;
-    let requested_shards = shards.map(|shards| check_index_shards(api, shards)).transpose()?;
+    let requested_shards = check_index_shards(api, shards, is_replicated == Some(true))?;
     let mut details = json!({"primaryKey": primary_key});
-    if let Some(shards) = &requested_shards {
-        details["shards"] = json!(shards);
+    if let Some(placement) = &requested_shards {
+        describe_placement(placement, &mut details);
     }
     let operation = TaskOperation::Index(IndexOperation::CreateIndex { index_uid, primary_key });
     let task = TaskRequest { requested_shards, ..TaskRequest::new(operation) };

@@ -6,7 +6,7 @@ use lockstep_cluster::TaskRequest;
 use lockstep_index::Version;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::{SHARDS_VERSION, SplitRequest, TaskOperation, TaskState};
-use lockstep_types::{ErrorCode, ShardId};
+use lockstep_types::{ErrorCode, Placement, ShardId};
 use serde_json::json;
 
 use crate::Api;
@@ -63,12 +63,29 @@ fn check_cluster_version(api: &Api) -> ApiResult<()> {
 }
 
 /// The state machine checks that the shards exist.
-pub(super) fn check_index_shards(api: &Api, shards: Vec<ShardId>) -> ApiResult<BTreeSet<ShardId>> {
-    check_cluster_version(api)?;
-    if shards.is_empty() {
-        return Err(api_error!(ErrorCode::BadRequest, "`shards` must name at least one shard."));
+pub(super) fn check_index_shards(
+    api: &Api,
+    shards: Option<Vec<ShardId>>,
+    is_replicated: bool,
+) -> ApiResult<Option<Placement>> {
+    if shards.is_none() && !is_replicated {
+        return Ok(None);
     }
-    collect_distinct("shards", shards)
+    check_cluster_version(api)?;
+    let placement =
+        Placement::from_shards(&collect_distinct("shards", shards.unwrap_or_default())?)
+            .ok_or_else(|| {
+                api_error!(ErrorCode::BadRequest, "`shards` must name at least one shard.")
+            })?;
+    Ok(Some(if is_replicated { placement.into_replicated() } else { placement }))
+}
+
+/// Adds `shards` and `replicated` to `object`.
+pub(super) fn describe_placement(placement: &Placement, object: &mut serde_json::Value) {
+    object["shards"] = json!(BTreeSet::from_iter(placement.list_shards()));
+    if placement.is_replicated() {
+        object["replicated"] = true.into();
+    }
 }
 
 fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
@@ -90,24 +107,33 @@ fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
     check_price_indexes(api, &version, split)
 }
 
-/// A search with price lists needs the catalog and its price index whole in one shard, and no later
+/// A search with price lists needs all of the price index in each shard of the catalog, and no later
 /// split could join them again.
 fn check_price_indexes(api: &Api, version: &Version, split: &SplitRequest) -> ApiResult<()> {
-    let is_whole_in_source = |uid: &str| {
+    let shard_split = lockstep_types::ShardSplit {
+        source: split.source,
+        target: ShardId::MAX,
+        moved_indexes: split.moved_indexes.clone(),
+        halved_indexes: split.halved_indexes.clone(),
+    };
+    // Returns the placement before and after the split.
+    let list_placements = |uid: &str| {
+        let has_prices = version.get_index(uid).ok()?.settings().price_list_format.is_some();
         let placement = api.node.read_state(|state| state.get_placement(uid).cloned());
-        version.get_index(uid).is_ok()
-            && placement.is_none_or(|placement| placement.get_only_shard() == Some(split.source))
+        let placement = placement.unwrap_or_else(|| Placement::from_shard(split.source));
+        Some([placement.clone(), shard_split.compute_placement(uid, placement, has_prices)])
     };
     for (catalog_uid, catalog) in version.indexes.iter() {
-        let Some(price_uid) = &catalog.settings().price_list_index else { continue };
-        let uids = [catalog_uid, price_uid];
-        let is_separated = uids.iter().any(|uid| split.halved_indexes.contains(*uid))
-            || split.moved_indexes.contains(catalog_uid) != split.moved_indexes.contains(price_uid);
-        if is_separated && uids.iter().all(|uid| is_whole_in_source(uid)) {
+        if let Some(price_uid) = &catalog.settings().price_list_index
+            && let Some((catalog, prices)) =
+                list_placements(catalog_uid).zip(list_placements(price_uid))
+            && prices[0].is_whole_beside(&catalog[0])
+            && !prices[1].is_whole_beside(&catalog[1])
+        {
             return Err(api_error!(
                 ErrorCode::BadRequest,
-                "Index `{catalog_uid}` and its `priceListIndex` `{price_uid}` must stay whole in one \
-                 shard. Move both or neither, and halve neither."
+                "Each shard of the index `{catalog_uid}` needs all of its `priceListIndex` \
+                 `{price_uid}`. Move both, or halve `{price_uid}` too, which copies it."
             ));
         }
     }

@@ -78,7 +78,7 @@ impl StatsOptions {
             json["versionAttribute"] = name.as_str().into();
         }
         if let Some(placement) = index.get_placement() {
-            json["shards"] = json!(BTreeSet::from_iter(placement.list_shards()));
+            super::shards::describe_placement(placement, &mut json);
         }
         if self.shows_configured_attributes {
             let names = index.settings().iterate_configured_attributes();

@@ -279,6 +279,7 @@ impl RecordDecoder<'_> {
             queued_folds: record.queued_folds.into_iter().map(open_merge).try_collect()?,
             metadata: record.metadata,
             changed_ids: None,
+            priced_attribute: None,
             dictionary,
             schema,
         };

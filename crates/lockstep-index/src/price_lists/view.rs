@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_types::{ApiError, ErrorCode, Placement};
+use lockstep_types::{ApiError, ErrorCode};
 
 use super::Contract;
 use crate::columns::{PricedField, SegmentPrices};
@@ -39,18 +39,20 @@ impl IndexView {
                  `filterableAttributes` of this index."
             )));
         }
-        let shards =
-            [self, price_index].map(|it| it.get_placement().map(Placement::get_only_shard));
-        if shards[0] != shards[1] || shards[0] == Some(None) {
+        if let Some((catalog, prices)) = self.get_placement().zip(price_index.get_placement())
+            && !prices.is_whole_beside(catalog)
+        {
+            let shards = Vec::from_iter(catalog.list_shards());
             let message = format!(
-                "Price lists need this index and the index `{uid}` whole on one shard. Create both \
-                 with the same single value in `shards`."
+                "Price lists need all of the index `{uid}` in each shard of this index. Create it with \
+                 `\"shards\": {shards:?}` and `\"replicated\": true`."
             );
             return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
         }
         let contract = Arc::new(Contract::new(price_index, format, lists));
         let has_column = self.settings().has_column(&format.attribute);
-        let mut view = self.clone();
+        let mut view =
+            Self { priced_attribute: Some(format.attribute.as_str().into()), ..self.clone() };
         for segment in &mut view.segments {
             segment.effective_prices =
                 Some(Arc::new(SegmentPrices::new(contract.clone(), has_column)));
@@ -60,7 +62,7 @@ impl IndexView {
 
     /// The attribute that price lists replace in this view.
     pub fn get_priced_attribute(&self) -> Option<&str> {
-        Some(self.segments.first()?.effective_prices.as_ref()?.get_attribute())
+        self.priced_attribute.as_deref()
     }
 }
 

@@ -191,8 +191,20 @@ impl ShardBatch<'_> {
     }
 
     /// `version` and `tasks` are the results of all local tasks.
-    pub fn create_report(&self, version: &Version, tasks: Vec<Option<TaskReport>>) -> ShardReport {
+    pub fn create_report(
+        &self,
+        version: &Version,
+        mut tasks: Vec<Option<TaskReport>>,
+    ) -> ShardReport {
         let Self { base, batch, context, .. } = *self;
+        // The reports of a task are added up, so only one shard of a replicated index has one.
+        for (report, task) in tasks.iter_mut().zip(&batch.tasks) {
+            let uid = task.operation.as_ref().and_then(IndexOperation::index_uid);
+            let placement = uid.map(|uid| self.get_placement(uid)).filter(|it| it.is_replicated());
+            report.take_if(|_| {
+                placement.is_some_and(|it| it.list_shards().next() != Some(context.shard))
+            });
+        }
         let local_tasks = batch.tasks.iter().filter(|task| self.is_local_task(task));
         let operations = local_tasks.filter_map(|task| task.operation.as_ref());
         let uids: BTreeSet<&str> = match context.split {

@@ -25,7 +25,8 @@ impl PreparedSplit {
             let index = version.indexes.get(uid).filter(|index| !index.is_foreign())?;
             let partition = compute_partition(uid, index, split, shard);
             let is_halved = partition.placement.contains(split.source)
-                && partition.placement.contains(split.target);
+                && partition.placement.contains(split.target)
+                && !partition.placement.is_replicated();
             is_halved.then(|| (uid.clone(), Removal::new(index, partition, previous.0.get(uid))))
         };
         let is_half = [split.source, split.target].contains(&shard);
@@ -40,13 +41,9 @@ fn compute_partition(
     shard: ShardId,
 ) -> Partition {
     let placement = index.get_placement().cloned();
-    let mut placement = placement.unwrap_or_else(|| Placement::from_shard(split.source));
-    if split.moved_indexes.contains(uid) {
-        placement.move_range(split.source, split.target);
-    } else if split.halved_indexes.contains(uid) {
-        placement.halve_range(split.source, split.target);
-    }
-    Partition { shard, placement }
+    let placement = placement.unwrap_or_else(|| Placement::from_shard(split.source));
+    let has_prices = index.settings().price_list_format.is_some();
+    Partition { shard, placement: split.compute_placement(uid, placement, has_prices) }
 }
 
 /// Makes `version` one of `shard`, and drops what that does not own after `split`.

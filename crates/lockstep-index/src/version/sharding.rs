@@ -64,9 +64,24 @@ impl IndexView {
         Some(&self.metadata.sharding.as_ref()?.partition.placement)
     }
 
-    /// Returns the owner of the document with `id`, or `None` in an unsharded cluster.
+    /// Returns shards that together have each document once. It is empty in an unsharded cluster.
+    pub fn list_read_shards(&self) -> Vec<ShardId> {
+        let Some(IndexSharding { partition, .. }) = self.metadata.sharding.as_deref() else {
+            return Vec::new();
+        };
+        let count = if partition.placement.is_replicated() { 1 } else { usize::MAX };
+        match self.is_whole() {
+            true => vec![partition.shard],
+            false => partition.placement.list_shards().take(count).collect(),
+        }
+    }
+
+    /// Returns an owner of the document with `id`, or `None` in an unsharded cluster.
     pub fn find_document_shard(&self, id: &str) -> Option<ShardId> {
-        Some(self.get_placement()?.find_shard(crate::escape_document_id(id).as_bytes()))
+        match self.get_placement()? {
+            placement if placement.is_replicated() => self.list_read_shards().pop(),
+            placement => Some(placement.find_shard(crate::escape_document_id(id).as_bytes())),
+        }
     }
 
     /// Whether this view has all documents of the index.
@@ -102,7 +117,7 @@ impl IndexView {
 
     /// Keeps the global totals. The caller drops the documents that `partition` does not own.
     pub(crate) fn set_partition(&mut self, partition: Partition) {
-        let is_whole = partition.placement.get_only_shard() == Some(partition.shard);
+        let is_whole = partition.placement.is_whole_in(partition.shard);
         let totals = (!is_whole).then(|| self.get_global_totals().into());
         let facts = GlobalFacts::default();
         self.metadata.sharding = Some(Arc::new(IndexSharding { partition, totals, facts }));

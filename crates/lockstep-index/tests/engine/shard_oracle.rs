@@ -89,8 +89,11 @@ pub fn assert_equal_state(shards: &LocalShards, expected: &Version) {
     for (uid, expected) in &expected.indexes {
         let partitions = shards.list_partitions(uid);
         let partitions = Vec::from_iter(partitions.iter().map(AsRef::as_ref));
-        assert_eq!(collect_documents(&partitions), collect_documents(&[expected]));
-        assert_eq!(collect_versions(&partitions), collect_versions(&[expected]));
+        let is_replicated = partitions[0].get_placement().is_some_and(|it| it.is_replicated());
+        for partitions in partitions.chunks(if is_replicated { 1 } else { usize::MAX }) {
+            assert_eq!(collect_documents(partitions), collect_documents(&[expected]));
+            assert_eq!(collect_versions(partitions), collect_versions(&[expected]));
+        }
     }
 }
 

@@ -13,14 +13,18 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::client::{INDEX_UID, get_ids};
-use crate::harness::TestEngine;
+use crate::harness::{TestEngine, create_cluster};
 use crate::price_model::*;
 
 const PRICE_INDEX_UID: &str = "prices";
 
+/// Up to this size, every read also runs on a partitioned catalog.
+const MAX_PARTITIONED_ID_COUNT: u64 = 200;
+
 struct Scenario {
     engine: TestEngine,
     directory: TempDir,
+    _shard_directory: TempDir,
     generator: Generator,
     /// In order of first insertion.
     parts: Vec<Value>,
@@ -66,8 +70,21 @@ impl Scenario {
         let directory = tempfile::tempdir().unwrap();
         let rules =
             [json!(["sort", "words", "typo"]), json!(["words", "proximity", "sort", "price:desc"])];
+        let (mut engine, shard_directory) = (open_engine(&directory), tempfile::tempdir().unwrap());
+        // Shard 0 coordinates, and has a partition for every second seed.
+        if id_count <= MAX_PARTITIONED_ID_COUNT {
+            let shards = (seed % 2) as u32..3;
+            let mut cluster = create_cluster(shard_directory.path(), shards, &Default::default());
+            let shards = cluster.get_mut().unwrap();
+            let placement = shards.default_placement.clone().into_replicated();
+            shards
+                .new_placements
+                .extend([PRICE_INDEX_UID, "staged"].map(|uid| (uid.to_owned(), placement.clone())));
+            engine.clusters.push(cluster);
+        }
         let mut scenario = Self {
-            engine: open_engine(&directory),
+            engine,
+            _shard_directory: shard_directory,
             directory,
             generator: Generator { random, irregular_percent, distinct_price_count, id_count },
             parts: Vec::new(),
@@ -179,7 +196,9 @@ impl Scenario {
         let installed = replica.engine.create_checkpoint().unwrap().unwrap();
         replica.engine.commit_checkpoint(&installed).unwrap();
         drop((replica, installed, checkpoint));
+        let clusters = std::mem::take(&mut self.engine.clusters);
         (self.engine, self.directory) = (open_engine(&directory), directory);
+        self.engine.clusters = clusters;
     }
 
     fn sample_ids(&mut self, id_count: u64) -> Vec<u64> {

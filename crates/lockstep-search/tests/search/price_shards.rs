@@ -8,10 +8,15 @@ use crate::harness::{TestEngine, create_cluster};
 use crate::sharded::{read_one_node, read_shards};
 
 #[test]
-fn lists_apply_only_if_both_indexes_are_whole_on_one_shard() {
+fn lists_apply_only_if_each_shard_of_the_catalog_has_all_prices() {
     let (first, second) = (Placement::from_shard(0), Placement::from_shard(1));
     let partitioned = Placement::from_shards(&[0, 1].into()).unwrap();
+    let replicated = partitioned.clone().into_replicated();
     for (placements, is_supported) in [
+        ([&partitioned, &replicated], true),
+        ([&second, &replicated], true),
+        ([&replicated, &replicated], true),
+        ([&replicated, &second], false),
         ([&second, &second], true),
         ([&first, &first], true),
         ([&first, &second], false),
@@ -36,7 +41,7 @@ fn lists_apply_only_if_both_indexes_are_whole_on_one_shard() {
         let other = json!({"indexUid": "tools", "sort": ["price:asc"]});
         for body in [
             json!({"queries": [priced]}),
-            json!({"queries": [priced, other]}),
+            json!({"queries": [priced, other, {"indexUid": "prices", "limit": 1}]}),
             json!({"queries": [priced, other], "federation": {"facetsByIndex": {"parts": ["price"]}}}),
         ] {
             let request = ReadRequest::MultiSearch(

@@ -165,9 +165,11 @@ impl TaskState {
 /// Checks the `shards` of an index creation.
 pub(super) fn check_requested_shards(
     state: &TaskState,
-    shards: &BTreeSet<ShardId>,
+    placement: &lockstep_types::Placement,
 ) -> Result<(), ApiError> {
-    let Some(shard) = shards.iter().find(|shard| !state.has_shard(**shard)) else { return Ok(()) };
+    let Some(shard) = placement.list_shards().find(|shard| !state.has_shard(*shard)) else {
+        return Ok(());
+    };
     let known_shards = Vec::from_iter(state.list_shards());
     let message = format!("`shards` names shard {shard}, and the cluster has {known_shards:?}.");
     Err(ApiError::new(ErrorCode::BadRequest, message))

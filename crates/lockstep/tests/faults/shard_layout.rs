@@ -58,8 +58,8 @@ async fn cluster_with_data_gains_shards_under_load_and_a_wiped_member_recovers()
     cluster.wait_until_fresh(&members).await?;
     for (flags, nodes, expected) in [
         (["--move", "missing"], &members[..], "`missing` not found"),
-        (["--move", "catalog"], &members[..], "must stay whole in one shard"),
-        (["--halve", "catalog,prices"], &members[..], "must stay whole in one shard"),
+        (["--move", "catalog"], &members[..], "needs all of its `priceListIndex`"),
+        (["--halve", "catalog"], &members[..], "needs all of its `priceListIndex`"),
         (["--move", "verify-1"], &[0, 3, 4], "`n0` votes"),
         (["--halve", "verify-1"], &members[1..], "needs 3 members"),
     ] {

@@ -204,3 +204,39 @@ async fn node_without_a_lease_passes_on_the_refusal_for_a_lost_shard() -> Result
     assert!(response.body.to_string().contains("needs shard 1"), "{}", response.body);
     Ok(())
 }
+
+#[tokio::test]
+async fn price_lists_apply_to_a_partitioned_catalog() -> Result<()> {
+    let (cluster, _) = start_two_shards().await?;
+    let client = cluster.get_client(0);
+    let mut rows = Vec::from_iter(
+        (1..9).map(|id| json!({"id": id, "list": 7, "documentId": id, "price": 1000 - id})),
+    );
+    rows.push(json!({"id": 0, "list": 7, "factor": 0}));
+    for (method, path, body) in [
+        (Method::POST, "/indexes", json!({"uid": "prices", "shards": [0, 1], "replicated": true})),
+        (
+            Method::PATCH,
+            "/indexes/prices/settings",
+            json!({"priceListFormat": {"attribute": "price"}}),
+        ),
+        (Method::POST, "/indexes/prices/documents?primaryKey=id", rows.into()),
+        (Method::PATCH, "/indexes/both/settings", json!({"priceListIndex": "prices"})),
+    ] {
+        client.run_task(method, path, &body).await?;
+    }
+    let path = "/indexes/both/search?priceLists=7&filter=price>0&sort=price:asc&attributesToRetrieve=id,price";
+    let expected = Value::from_iter((1..9).rev().map(|id| json!({"id": id, "price": 1000 - id})));
+    for client in cluster.list_clients() {
+        wait_until("the node applies the list", async || {
+            let hits = client.get_json(path).await?["hits"].take();
+            ensure!(hits == expected, "{hits}");
+            Ok(())
+        })
+        .await?;
+        let stats = client.get_json("/indexes/prices/stats").await?;
+        assert_eq!((&stats["replicated"], &stats["numberOfDocuments"]), (&json!(true), &json!(9)));
+        assert_eq!(client.get_json("/indexes/prices/documents").await?["total"], 9);
+    }
+    Ok(())
+}

@@ -40,7 +40,7 @@ pub struct TaskRequest {
     /// state that may have changed since the original request.
     pub validation_error: Option<ApiError>,
     /// As in [`RegisterTask`].
-    pub requested_shards: Option<std::collections::BTreeSet<lockstep_types::ShardId>>,
+    pub requested_shards: Option<lockstep_types::Placement>,
 }
 
 impl TaskRequest {
@@ -167,7 +167,8 @@ fn build_idempotency_key(
             remove_default_fields(&mut content);
             content.to_string().into_bytes()
         });
-    content.extend(request.requested_shards.iter().flatten().flat_map(|it| it.to_le_bytes()));
+    content
+        .extend(request.requested_shards.iter().flat_map(lockstep_types::encoding::encode_tagged));
     IdempotencyKey {
         key: compute_hash(key.as_bytes()),
         request_hash: compute_hash(&content),

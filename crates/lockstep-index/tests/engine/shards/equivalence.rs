@@ -55,7 +55,10 @@ impl Simulation {
             let shard_count = self.shards.engines.len();
             let count = *[1, 2, shard_count, shard_count].choose(&mut self.random).unwrap();
             let shards = (0..shard_count as u32).sample(&mut self.random, count);
-            let placement = Placement::from_shards(&BTreeSet::from_iter(shards)).unwrap();
+            let mut placement = Placement::from_shards(&BTreeSet::from_iter(shards)).unwrap();
+            if self.random.random_bool(0.15) {
+                placement = placement.into_replicated();
+            }
             self.shards.new_placements.insert(uid.to_owned(), placement);
         }
     }

@@ -6,7 +6,7 @@ use lockstep_index::IndexView;
 use lockstep_types::{ApiError, ShardId};
 use serde_bytes::Bytes;
 
-use super::exchange::{Inquiry, list_shards};
+use super::exchange::Inquiry;
 use crate::documents::{LISTING_START, finish_listing, split_ids, validate_listing};
 use crate::json::write_separator;
 use crate::partial::messages::{ListedDocument, PartialListing, Question};
@@ -22,7 +22,7 @@ pub(super) fn merge_listings(
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
     validate_listing(index, request)?;
-    let (shards, mut request) = (list_shards(index), Box::new(request.clone()));
+    let (shards, mut request) = (index.list_read_shards(), Box::new(request.clone()));
     if let Some(text) = request.ids_text.take() {
         let Some(ids) = resolve_ids(inquiry, (index_uid, &shards), &text)? else { return Ok(()) };
         request.ids = Some(ids);

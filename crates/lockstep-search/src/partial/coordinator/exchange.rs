@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use lockstep_index::IndexView;
 use lockstep_types::{ApiError, ShardId};
 use serde::Deserialize;
 
@@ -99,10 +98,6 @@ pub(super) struct Calls {
     partition_counts: Vec<(usize, usize)>,
 }
 
-pub(super) fn list_shards(index: &IndexView) -> Vec<ShardId> {
-    index.get_placement().iter().flat_map(|placement| placement.list_shards()).collect()
-}
-
 #[derive(Default)]
 struct OpenCall {
     questions: Vec<AskedQuestion>,
@@ -146,7 +141,8 @@ impl<'a> Inquiry<'a> {
     ) -> Result<Option<Vec<(ShardId, T)>>, ApiError> {
         let is_planned = !matches!(question, Question::Search { .. } | Question::FacetPaths { .. });
         let planned = positions.iter().map(|position| self.queries[position]);
-        let planned = planned.filter(|(query, _)| is_planned && list_shards(query.index).len() > 1);
+        let planned =
+            planned.filter(|(query, _)| is_planned && query.index.list_read_shards().len() > 1);
         let text_ids = Vec::from_iter(planned.map(|(_, text_id)| text_id));
         let (bytes, mut answers) = (encode_message(question), Vec::with_capacity(shards.len()));
         for shard in shards {
@@ -211,8 +207,9 @@ impl<'a> Inquiry<'a> {
             });
             (shard, questions, bytes)
         };
-        let count_partitions =
-            |(query, text_id): &(BoundQuery<'_>, usize)| (*text_id, list_shards(query.index).len());
+        let count_partitions = |(query, text_id): &(BoundQuery<'_>, usize)| {
+            (*text_id, query.index.list_read_shards().len())
+        };
         Ok(Some(Calls {
             calls: self.calls.into_iter().map(encode_questions).collect(),
             partition_counts: self.queries.values().map(count_partitions).collect(),

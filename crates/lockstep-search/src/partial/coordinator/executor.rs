@@ -6,7 +6,7 @@ use std::time::Instant;
 use lockstep_index::columns::ColumnValue;
 use lockstep_types::{ApiError, WorkContext};
 
-use super::exchange::{Inquiry, list_shards};
+use super::exchange::Inquiry;
 use super::facets::merge_facets;
 use super::hits::{HitMerger, count_groups, describe_matches};
 use crate::executor::{Executor, HitGroup, PageHit, QueryHits, SearchSummary};
@@ -69,7 +69,7 @@ impl<'a> Executor<'a> for RemoteExecutor<'a> {
         BoundQuery { position, index, .. }: BoundQuery<'a>,
         output: &mut Vec<u8>,
     ) -> Result<Option<SearchSummary>, ApiError> {
-        let shards @ [_] = &list_shards(index)[..] else { return Ok(None) };
+        let shards @ [_] = &index.list_read_shards()[..] else { return Ok(None) };
         let answers =
             self.get_inquiry().ask_shards(shards, &[position], &Question::Search { position })?;
         let response: Option<Response> = answers.and_then(|mut it| Some(it.pop()?.1));
@@ -88,7 +88,7 @@ impl<'a> Executor<'a> for RemoteExecutor<'a> {
         }
         let question = Question::FacetPaths { position, patterns: patterns.into() };
         let paths =
-            self.get_inquiry().ask_for_items(&list_shards(index), &[position], &question)?;
+            self.get_inquiry().ask_for_items(&index.list_read_shards(), &[position], &question)?;
         if paths.is_none() {
             self.merger.postpone_request(position);
         }

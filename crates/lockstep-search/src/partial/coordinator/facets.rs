@@ -11,7 +11,7 @@ use lockstep_index::columns::{ColumnValue, Number, ValueKey};
 use lockstep_types::{ApiError, ShardId, WorkContext};
 use serde_bytes::Bytes;
 
-use super::exchange::{Inquiry, list_shards};
+use super::exchange::Inquiry;
 use super::hits::describe_matches;
 use crate::facets::{Facet, FacetRequest, Facets, ValueCounts};
 use crate::index_matches::FacetMember;
@@ -82,7 +82,7 @@ pub(super) fn merge_facets<'a>(
         let mut union = GroupUnion::new(facets.len());
         for &member in members {
             let (matches, shards) =
-                (describe_matches(member), list_shards(member.matches.queries[0].index));
+                (describe_matches(member), member.matches.queries[0].index.list_read_shards());
             let needs_groups = matches.distinct.is_some() && members.len() * shards.len() > 1;
             let question = FacetsQuestion { matches, facets: facets.into(), needs_groups };
             let positions = &question.matches.positions;

@@ -9,7 +9,7 @@ use lockstep_types::{ApiError, ShardId, WorkContext, WorkError};
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
-use super::exchange::{Inquiry, list_shards};
+use super::exchange::Inquiry;
 use crate::distinct::{GroupedMatches, ValueHashes, select_distinct};
 use crate::executor::{HitGroup, PageHit, QueryHits};
 use crate::index_matches::FacetMember;
@@ -74,7 +74,7 @@ impl<'a> HitMerger<'a> {
             ..self.create_question(query, scope.distinct, page.end)
         };
         let merged = match scope.distinct {
-            Some(_) if list_shards(query.index).len() > 1 => {
+            Some(_) if query.index.list_read_shards().len() > 1 => {
                 let (first, page) = (MergedHits::default(), page.clone());
                 let mut matches = PartitionedMatches { merger: self, query, question, page, first };
                 let (hits, total_hits) =
@@ -118,7 +118,7 @@ impl<'a> HitMerger<'a> {
     ) -> Result<Vec<HitGroup<'a>>, ApiError> {
         let question = Question::Groups { position, path, groups: values.into(), count };
         let Some(answers) =
-            self.ask_in_order::<Vec<PartialGroup>>(&list_shards(index), position, &question)?
+            self.ask_in_order::<Vec<PartialGroup>>(&index.list_read_shards(), position, &question)?
         else {
             return Ok(Vec::new());
         };
@@ -219,7 +219,7 @@ impl<'a> HitMerger<'a> {
         question: HitsQuestion<'_>,
         page: &Range<usize>,
     ) -> Result<MergedHits<'a>, ApiError> {
-        let shards = list_shards(query.index);
+        let shards = query.index.list_read_shards();
         let mut margin = Margin::new(shards.len());
         loop {
             let [count, max_total_hits] =
@@ -310,8 +310,11 @@ pub(super) fn count_groups(
     question: CountQuestion<'_>,
 ) -> Result<usize, ApiError> {
     let (positions, max_count) = (question.matches.positions.clone(), question.max_count);
-    let parts: Option<Vec<(_, PartialCount)>> =
-        inquiry.ask_shards(&list_shards(query.index), &positions, &Question::Count(question))?;
+    let parts: Option<Vec<(_, PartialCount)>> = inquiry.ask_shards(
+        &query.index.list_read_shards(),
+        &positions,
+        &Question::Count(question),
+    )?;
     let groups: HashSet<_> = parts.iter().flatten().flat_map(|(_, part)| &part.groups).collect();
     let exclusive_count: usize = parts.iter().flatten().map(|(_, part)| part.exclusive_count).sum();
     Ok(max_count.min(exclusive_count + groups.len()))
@@ -399,7 +402,7 @@ impl<'a> GroupedMatches<'a> for PartitionedMatches<'a, '_> {
             rendered: self.merger.choose_rendered_range(&(0..self.page.end), Margin::new(1)),
             ..self.question.clone()
         };
-        let parts = self.merger.ask_partitions(&list_shards(self.query.index), question)?;
+        let parts = self.merger.ask_partitions(&self.query.index.list_read_shards(), question)?;
         let (sequences, ranked) = (HashSet::from_iter(sequences), parts.into_iter().flatten());
         let ranked =
             ranked.flat_map(|part| part.hits).filter(|it| !sequences.contains(&it.sequence));

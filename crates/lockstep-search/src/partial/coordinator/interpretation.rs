@@ -2,7 +2,7 @@
 
 use lockstep_types::ApiError;
 
-use super::exchange::{Calls, Exchange, Inquiry, list_shards};
+use super::exchange::{Calls, Exchange, Inquiry};
 use crate::elements::Finding;
 use crate::partial::messages::Question;
 use crate::query_set::QuerySet;
@@ -19,7 +19,7 @@ pub(super) fn interpret_queries(
             (query.index_uid, query.request.restrictions.clone().into());
         let question = Question::Probes { index_uid, restrictions, probes };
         let answers =
-            inquiry.ask_shards::<Vec<Finding>>(&list_shards(query.index), &[], &question)?;
+            inquiry.ask_shards::<Vec<Finding>>(&query.index.list_read_shards(), &[], &question)?;
         for (_, answer) in answers.into_iter().flatten() {
             findings.iter_mut().zip(answer).for_each(|(sum, finding)| sum.add_finding(finding));
         }

@@ -38,7 +38,7 @@ pub(super) struct ShardState<'a> {
 }
 
 pub(super) fn count_partitions(index: &IndexView) -> usize {
-    index.get_placement().map_or(1, |placement| placement.list_shards().len())
+    index.get_placement().filter(|it| !it.is_replicated()).map_or(1, |it| it.list_shards().len())
 }
 
 fn check_placement(index: &IndexView) -> Result<(), ApiError> {
