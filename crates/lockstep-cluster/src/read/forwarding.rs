@@ -30,6 +30,8 @@ const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
 /// Bounds the work that one slow search causes.
 const MAX_OPEN_ATTEMPT_COUNT: usize = 3;
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// See [`Attempts::postpone_hedge`].
+const MIN_SHARD_HEDGE_DELAY: Duration = Duration::from_millis(5);
 /// Each first attempt earns one credit and a hedge costs nine, so a tenth of all are hedges.
 const HEDGE_COST: u32 = 9;
 const MAX_HEDGE_CREDIT: u32 = 100 * HEDGE_COST;
@@ -54,6 +56,8 @@ pub struct ShardTerms {
     /// The hash of the read's tenant token, or 0. A tenant has the same share of the receiver as its
     /// own requests would.
     pub tenant: u64,
+    /// Present if another member can take the call. The receiver declines it after this long in its queue.
+    pub max_queue_duration: Option<Duration>,
     /// An older version is of use only if it has this many tasks.
     pub(super) min_task_count: u64,
     /// Whether the answer is stale in any case, so that the version is not worth a wait.
@@ -127,14 +131,25 @@ impl Forwarder {
 
     /// It must be called on the cluster runtime.
     pub fn create_for_shard(&self) -> Self {
+        let statistics = TargetStatistics { hedge_credit: MAX_HEDGE_CREDIT, ..Default::default() };
         Self {
             shard: Some(Default::default()),
+            statistics: statistics.into(),
             ..Self::new(self.context.clone(), self.state.clone())
         }
     }
 
     pub fn get_min_latency(&self, targets: &[NodeId]) -> Duration {
         self.shard.as_ref().map_or(Duration::ZERO, |(members, _)| members.get_min_latency(targets))
+    }
+
+    pub fn is_down(&self, target: NodeId) -> bool {
+        self.shard.as_ref().is_some_and(|(members, _)| members.is_down(target))
+    }
+
+    /// Whether more than half of the credit for hedges is left.
+    pub fn has_spare_hedge_credit(&self) -> bool {
+        self.statistics.lock().hedge_credit > MAX_HEDGE_CREDIT / 2
     }
 
     /// Removes the targets that were recently slow, failed or declined.
@@ -232,10 +247,19 @@ impl<'a> Attempts<'a> {
         self.tried_targets = &self.open_targets | &self.failed_targets;
     }
 
-    /// If a hedge is due at `now`, postpones it to the result of `get_hedge_time`.
+    /// Counts those of `targets` that have had no attempt, or have an open one.
+    pub fn count_remaining_targets(&self, targets: &[NodeId]) -> usize {
+        let is_remaining =
+            |id: &&NodeId| !self.tried_targets.contains(id) || self.open_targets.contains(id);
+        targets.iter().filter(is_remaining).count()
+    }
+
+    /// If a hedge is due at `now`, postpones it to the result of `get_hedge_time`, unless the target is down.
     pub fn postpone_hedge(&mut self, now: Instant, get_hedge_time: impl FnOnce() -> Instant) {
-        let hedge_at = self.current.as_mut().and_then(|current| current.hedge_at.as_mut());
-        if let Some(hedge_at) = hedge_at.filter(|time| **time <= now) {
+        if let Some(CurrentAttempt { target, hedge_at: Some(hedge_at), .. }) = &mut self.current
+            && *hedge_at <= now
+            && !self.forwarder.is_down(*target)
+        {
             *hedge_at = get_hedge_time();
         }
     }
@@ -255,7 +279,9 @@ impl<'a> Attempts<'a> {
             None => can_start,
             Some(current) => {
                 let is_hedge_due = current.hedge_at.take_if(|time| *time <= now).is_some();
-                let is_hedge = is_hedge_due && can_start && forwarder.spend_hedge_credit();
+                let is_hedge = is_hedge_due
+                    && can_start
+                    && (forwarder.is_down(current.target) || forwarder.spend_hedge_credit());
                 if is_hedge {
                     forwarder.state.update_counters(|counters| counters.hedged_read_count += 1);
                 }
@@ -276,9 +302,14 @@ impl<'a> Attempts<'a> {
         if is_first {
             self.forwarder.earn_hedge_credit();
         }
+        let hedge_at = match shard {
+            Some(_) => (self.open_targets.is_empty() || self.forwarder.is_down(target))
+                .then(|| self.send_at.unwrap_or(now) + MIN_SHARD_HEDGE_DELAY),
+            None => is_first.then_some(now + HEDGE_DELAY),
+        };
         self.current = Some(CurrentAttempt {
             target,
-            hedge_at: is_first.then_some(now + HEDGE_DELAY),
+            hedge_at,
             expires_at: now + context.config.forward_timeout + task_wait.min(MAX_TARGET_TASK_WAIT),
         });
         self.open_targets.insert(target);

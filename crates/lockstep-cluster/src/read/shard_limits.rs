@@ -12,7 +12,8 @@ use lockstep_types::ShardId;
 use parking_lot::Mutex;
 
 const DECREASE_FACTOR: f64 = 0.8;
-const MIN_LIMIT: f64 = 2.0;
+/// Random arrivals reach a lower limit without any overload.
+const MIN_LIMIT: f64 = 8.0;
 
 /// A shard, and the hash of a tenant token or 0.
 pub(super) type LimitKey = (ShardId, u64);

@@ -21,6 +21,8 @@ const MAX_SAMPLE_RATIO: u32 = 4;
 const LATENCY_DECAY_DURATION: Duration = Duration::from_millis(250);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A member with this backoff has failed four times since its last answer, and counts as *down*.
+const DOWN_BACKOFF: Duration = Duration::from_millis(200);
 
 struct MemberLoad {
     open_count: u32,
@@ -67,6 +69,10 @@ impl ShardMembers {
             let load = loads.entry(*id).or_insert_with(|| MemberLoad::new(now));
             (load.avoided_until > now, Some(*id) != batch_target, load.estimate_wait(now))
         })
+    }
+
+    pub fn is_down(&self, id: NodeId) -> bool {
+        self.0.lock().get(&id).is_some_and(|load| load.backoff >= DOWN_BACKOFF)
     }
 
     /// Returns the lowest recent latency among `candidates`.
@@ -159,7 +165,9 @@ mod tests {
         assert!((1..250).contains(&counts[1]), "{counts:?}");
         let counts = count_calls(&members, [None, Some(5), Some(5)]).await;
         assert!((1..50).contains(&counts[0]), "{counts:?}");
+        assert_eq!(MEMBERS.map(|id| members.is_down(id)), [true, false, false]);
         let counts = count_calls(&members, [Some(5); 3]).await;
         assert!(counts.iter().all(|count| *count > 1000), "{counts:?}");
+        assert!(!members.is_down(0));
     }
 }

@@ -1,7 +1,7 @@
 //! A read whose documents are on other shards: its rounds of calls, and the answer to one call.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lockstep_cluster::lease::Freshness;
@@ -13,7 +13,7 @@ use lockstep_search::{MergeStep, PartialSearch, ReadRequest, ShardCall, merge_pa
 use lockstep_types::{ApiError, EngineError, ErrorCode, WorkContext};
 
 use crate::Api;
-use crate::admission::{SearchPermit, Sender};
+use crate::admission::{SearchPermit, Sender, wait_until_deadline};
 use crate::auth::Access;
 use crate::executor::wait_for_turn;
 use crate::request::{
@@ -145,7 +145,10 @@ impl<'a> ShardedRead<'a> {
             for (shard, call) in own_calls {
                 // Each call has its own budget, so that the answer does not depend on the node.
                 let work = &WorkContext::default();
-                replies.push((shard, execute_call(api, version, &call, sender, true, work).await?));
+                replies.push((
+                    shard,
+                    execute_call(api, version, &call, sender, Admission::Own, work).await?,
+                ));
             }
             replies.extend(other_replies.await?);
             api.metrics.shard_round_durations.observe(start_time.elapsed().as_secs_f64());
@@ -174,16 +177,31 @@ impl<'a> ShardedRead<'a> {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Admission {
+    /// The call belongs to a read that this node has admitted.
+    Own,
+    /// See [`ShardTerms::max_queue_duration`].
+    Foreign(Option<Duration>),
+}
+
 async fn execute_call(
     api: &Api,
     version: &Version,
     call: &[u8],
     sender: Sender<'_>,
-    is_admitted: bool,
+    admission: Admission,
     work: &WorkContext,
 ) -> Result<Bytes, Interruption> {
     let start_time = Instant::now();
-    let _permit = wait_for_turn(api.search_admission.acquire_permit(sender, is_admitted)).await?;
+    let permit =
+        wait_for_turn(api.search_admission.acquire_permit(sender, admission == Admission::Own));
+    let _permit = match admission {
+        Admission::Foreign(Some(duration)) => {
+            wait_until_deadline(permit, (start_time + duration).into()).await??
+        }
+        _ => permit.await?,
+    };
     let wait_duration = start_time.elapsed();
     let execute = || lockstep_search::execute_partial_search(version, call, work);
     let reply = run_on_version(api, version, execute)?;
@@ -205,7 +223,16 @@ pub(crate) async fn serve_shard_call(
     let version = version
         .filter(|it| it.position == Some(terms.position) && it.get_shard() == Some(terms.shard))
         .ok_or(Decline::Unsuitable)?;
-    match execute_call(api, &version, message, sender, false, work).await {
+    match execute_call(
+        api,
+        &version,
+        message,
+        sender,
+        Admission::Foreign(terms.max_queue_duration),
+        work,
+    )
+    .await
+    {
         Ok(reply) => Ok(reply),
         Err(Interruption::Engine(error)) => {
             api.node.replica().reads.report_failed_read(&error);

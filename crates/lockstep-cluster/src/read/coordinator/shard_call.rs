@@ -30,6 +30,10 @@ const BRIEF_VERSION_WAIT: Duration = Duration::from_millis(2);
 const LONG_VERSION_WAIT: Duration = Duration::from_millis(100);
 /// How long a fresh read waits for a shard whose members are all behind, beyond `minTaskTimeoutMs`.
 const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
+/// How long a call waits in the queue of a member, if another can take it.
+const MAX_QUEUE_DURATION: Duration = Duration::from_millis(25);
+/// Once half of the credit for hedges is spent, the rest is for calls that take this long.
+const LATE_HEDGE_DELAY: Duration = Duration::from_millis(15);
 
 impl ReadCoordinator {
     /// Sends `request` to a member of `shard`, and to another if that one is slow or declines.
@@ -42,11 +46,17 @@ impl ReadCoordinator {
     ) -> Result<Bytes, ShardFailure> {
         let &Round { version, tenant, min_task_count, started_at, .. } = round;
         let (position, is_stale) = (version.position, version.freshness.stale);
-        let terms = ShardTerms { shard, position, tenant, min_task_count, is_stale };
+        let terms = ShardTerms {
+            shard,
+            position,
+            tenant,
+            max_queue_duration: None,
+            min_task_count,
+            is_stale,
+        };
         let is_usable =
             |offer: &&OlderVersion| count_tasks(Some(offer.position)) >= terms.min_task_count;
         let allows_stale = version.allows_stale && !self.context.config.refuses_stale_reads;
-        let forward_terms = ForwardTerms { requirement: Requirement::Shard(terms), min_task: None };
         let mut attempts = Attempts::new(forwarder, request);
         attempts.send_at = round.send_at;
         let task_deadline = round.min_task.map_or(started_at, |(_, deadline)| deadline);
@@ -57,9 +67,8 @@ impl ReadCoordinator {
             Vec::from_iter(self.context.consensus.read_state(|it| it.list_shard_node_ids(shard)));
         let own_id = self.context.consensus.get_view().node_id;
         members.retain(|id| *id != own_id);
-        // One overloaded member does not make an overloaded shard.
-        let is_overloaded =
-            |attempts: &Attempts| attempts.overloaded_count > usize::from(members.len() > 1);
+        let mut live_members = members.clone();
+        live_members.retain(|id| !forwarder.is_down(*id));
         loop {
             let offers = || attempts.older_versions.iter().filter(is_usable);
             if let Some(offer) = offers().find(|offer| !offer.freshness.stale) {
@@ -76,9 +85,19 @@ impl ReadCoordinator {
                 return Err(ShardFailure::Refused(build_failure_error(None)));
             }
             attempts.postpone_hedge(now, || {
-                round.get_hedge_time(forwarder.get_min_latency(&members), now)
+                let time = round.get_hedge_time(forwarder.get_min_latency(&live_members), now);
+                if forwarder.has_spare_hedge_credit() {
+                    time
+                } else {
+                    time.max(started_at + LATE_HEDGE_DELAY)
+                }
             });
-            if !attempts.start_due_attempt(&members, forward_terms) {
+            let max_queue_duration =
+                (attempts.count_remaining_targets(&live_members) > 1).then_some(MAX_QUEUE_DURATION);
+            let requirement = Requirement::Shard(ShardTerms { max_queue_duration, ..terms });
+            // The refusal of an overloaded shard does not wait for a member that is down.
+            let targets = if attempts.overloaded_count > 0 { &live_members } else { &members };
+            if !attempts.start_due_attempt(targets, ForwardTerms { requirement, min_task: None }) {
                 let is_any_behind = !attempts.older_versions.is_empty();
                 match stale_offer {
                     Some(offer) if is_lag_overdue => return Err(ShardFailure::Behind(offer)),
@@ -106,7 +125,9 @@ impl ReadCoordinator {
             }
             let wake_at = breaker_check_at.map_or(deadline, |time| time.min(deadline));
             if let Ok(Some(reply)) = timeout_at(wake_at, attempts.wait_for_event()).await {
-                permit.record_outcome(is_overloaded(&attempts));
+                // One overloaded member does not make an overloaded shard, if the next answers soon.
+                let is_late = started_at.elapsed() >= 2 * MAX_QUEUE_DURATION;
+                permit.record_outcome(attempts.overloaded_count > usize::from(!is_late));
                 return Ok(reply);
             }
         }

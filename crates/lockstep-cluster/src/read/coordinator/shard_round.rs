@@ -25,7 +25,7 @@ use crate::read::forwarding::Forwarder;
 use crate::read::long_reads::OlderVersion;
 
 /// A call is hedged after this multiple of the expected latency.
-const HEDGE_LATENCY_RATIO: u32 = 3;
+const HEDGE_LATENCY_RATIO: u32 = 2;
 /// In a smaller round, all calls may well have gone to silent members.
 const MIN_COMPARED_CALL_COUNT: usize = 3;
 /// A round waits for a batch if its shards have this many open calls each, on average.
@@ -196,7 +196,7 @@ mod tests {
         assert!(is_hedged_at(1, None, 3, 10));
         // An expensive search, and an overloaded shard.
         assert!(!is_hedged_at(7, None, 3, 100));
-        assert!(!is_hedged_at(7, Some(40), 3, 100));
-        assert!(!is_hedged_at(7, Some(3), 40, 100));
+        assert!(!is_hedged_at(7, Some(60), 3, 100));
+        assert!(!is_hedged_at(7, Some(3), 60, 100));
     }
 }
