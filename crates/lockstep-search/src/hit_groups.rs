@@ -1,7 +1,7 @@
 //! `hitsPerGroup`: the matches that share a hit's value of the distinct attribute.
 
 use croaring::Bitmap;
-use foldhash::HashMap;
+use itertools::Itertools;
 use lockstep_index::columns::{ColumnValue, FieldView};
 use lockstep_index::filter::WorkScale;
 use lockstep_types::ApiError;
@@ -13,18 +13,35 @@ use crate::query_set::BoundQuery;
 use crate::ranking::RankedHit;
 use crate::response_size::check_response_size;
 
-/// If the groups have at most this many documents, testing them is cheaper than finding all matches.
-const MAX_TESTED_COUNT: u64 = 2048;
+/// Up to this many documents of the groups are tested, instead of finding all matches.
+const MAX_TESTED_COUNT: usize = 8192;
 /// The matches of all groups with at most this many are ranked together, and a larger group alone.
-const MAX_SMALL_GROUP_LENGTH: u64 = 128;
+const MAX_SMALL_GROUP_LENGTH: usize = 128;
 /// The work of finding the documents of one value.
 const VALUE_UNITS: u64 = 500;
 
-/// The documents of a group in each segment.
-type GroupDocuments = Vec<Bitmap>;
+/// The segment and the ordinal of a document, and the index of one of its groups.
+type Membership = (usize, u32, usize);
 
-fn count_documents(documents: &GroupDocuments) -> u64 {
-    documents.iter().map(Bitmap::cardinality).sum()
+/// Returns `false` and appends nothing if `output` could exceed [`MAX_TESTED_COUNT`].
+fn append_group(
+    fields: &[FieldView<'_>],
+    (group, values): (usize, &[ColumnValue<'_>]),
+    output: &mut Vec<Membership>,
+) -> bool {
+    let (start, mut ordinals) = (output.len(), Vec::new());
+    for ((segment, field), &value) in fields.iter().enumerate().cartesian_product(values) {
+        if !field.append_documents(
+            value,
+            MAX_TESTED_COUNT.saturating_sub(output.len()),
+            &mut ordinals,
+        ) {
+            output.truncate(start);
+            return false;
+        }
+        output.extend(ordinals.drain(..).map(|ordinal| (segment, ordinal, group)));
+    }
+    true
 }
 
 /// Returns for each of `groups` the first `count` matches that have one of its values at `path`.
@@ -35,54 +52,63 @@ pub(crate) fn rank_groups<'a>(
 ) -> Result<Vec<HitGroup<'a>>, ApiError> {
     let (segments, scale) = (plan.index.segments(), WorkScale::new(plan.index));
     let value_count: usize = groups.iter().map(Vec::len).sum();
-    plan.work.charge_units(scale.get_distinct_units() + value_count as u64 * VALUE_UNITS)?;
+    let ranking_units = scale.get_ranking_units(groups.len() * count);
+    plan.work.charge_units(
+        scale.get_distinct_units() + ranking_units + value_count as u64 * VALUE_UNITS,
+    )?;
     let fields = Vec::from_iter(segments.iter().map(|segment| FieldView::new(segment, path)));
-    let find_documents = |values: &[ColumnValue<'_>], universes: &[&Bitmap]| -> GroupDocuments {
-        let documents = fields.iter().zip(universes);
-        documents.map(|(field, universe)| field.find_documents(values, universe)).collect()
-    };
-
-    // The groups of `small` are ranked together. They may have documents that are no matches.
-    let (live, mut tested_count) = (Vec::from_iter(segments.iter().map(|it| it.live())), 0);
-    let tested =
-        groups.iter().map(|values| find_documents(values, &live)).take_while(|documents| {
-            tested_count += count_documents(documents);
-            tested_count <= MAX_TESTED_COUNT
-        });
-    let mut small = Vec::from_iter(tested.enumerate());
-    let mut results = vec![HitGroup::default(); groups.len()];
-    if small.len() < groups.len() {
-        let matches = plan.rank_documents(0..0, true)?.matches;
-        let matches = Vec::from_iter(matches.iter().map(|it| it.get_documents()));
-        for (number, values) in groups.iter().enumerate().skip(small.len()) {
-            let documents = find_documents(values, &matches);
-            let total_hits = count_documents(&documents);
-            if total_hits <= MAX_SMALL_GROUP_LENGTH {
-                small.push((number, documents));
-                continue;
-            }
-            plan.work.charge_units(scale.get_ranking_units(count) + total_hits)?;
-            let hits = plan.rank_among(&documents, count)?.hits;
-            results[number] = HitGroup { total_hits: total_hits as usize, hits };
+    let (mut results, mut members, mut matches) =
+        (vec![HitGroup::default(); groups.len()], Vec::new(), None);
+    for (group, values) in groups.iter().enumerate() {
+        // Under a threshold, finding all matches is charged, so the segments must not decide it.
+        if matches.is_none()
+            && !plan.has_threshold()
+            && append_group(&fields, (group, values), &mut members)
+        {
+            continue;
+        }
+        plan.work.check_cancellation()?;
+        let matches = match &matches {
+            Some(matches) => matches,
+            None => matches.insert(plan.rank_documents(0..0, true)?.matches),
+        };
+        let documents = fields.iter().zip(matches);
+        let documents = Vec::from_iter(
+            documents.map(|(field, it)| field.find_documents(values, it.get_documents())),
+        );
+        let total_hits = documents.iter().map(|it| it.cardinality() as usize).sum();
+        if total_hits > MAX_SMALL_GROUP_LENGTH {
+            plan.work.charge_units(total_hits as u64)?;
+            results[group] =
+                HitGroup { total_hits, hits: plan.rank_candidates(&documents, count)?.hits };
+            continue;
+        }
+        for (segment, documents) in documents.iter().enumerate() {
+            members.extend(documents.iter().map(|ordinal| (segment, ordinal, group)));
         }
     }
+    let ranked_units: usize = results.iter().map(|group| group.total_hits).sum();
 
-    let unite_segment =
-        |segment: usize| Bitmap::fast_or(&Vec::from_iter(small.iter().map(|it| &it.1[segment])));
-    let candidates = plan.apply_filter((0..segments.len()).map(unite_segment).collect());
-    let candidate_count = count_documents(&candidates) as usize;
-    plan.work.charge_units(scale.get_ranking_units(candidate_count))?;
-    let ranked = plan.rank_among(&candidates, candidate_count)?.hits;
-    let ranks: HashMap<_, _> =
-        ranked.iter().enumerate().map(|(rank, hit)| ((hit.segment, hit.ordinal), rank)).collect();
-    for (number, documents) in small {
-        let addresses = (documents.iter().enumerate())
-            .flat_map(|(segment, it)| it.iter().map(move |ordinal| (segment, ordinal)));
-        let mut members = Vec::from_iter(addresses.filter_map(|it| ranks.get(&it).copied()));
-        members.sort_unstable();
-        let hits = members.iter().take(count).map(|&rank| ranked[rank].clone()).collect();
-        results[number] = HitGroup { total_hits: members.len(), hits };
+    members.sort_unstable();
+    members.dedup();
+    let mut candidates = vec![Bitmap::new(); segments.len()];
+    for members in members.chunk_by(|left, right| left.0 == right.0) {
+        let (segment, ordinals) = (members[0].0, Vec::from_iter(members.iter().map(|it| it.1)));
+        candidates[segment] = plan.select_documents(&segments[segment], ordinals);
     }
+    let candidate_count = candidates.iter().map(|it| it.cardinality() as usize).sum();
+    for hit in plan.rank_candidates(&candidates, candidate_count)?.hits {
+        let address = (hit.segment, hit.ordinal);
+        let own = &members[members.partition_point(|it| (it.0, it.1) < address)..];
+        for &(.., group) in own.iter().take_while(|it| (it.0, it.1) == address) {
+            let HitGroup { total_hits, hits } = &mut results[group];
+            hits.extend((*total_hits < count).then(|| hit.clone()));
+            *total_hits += 1;
+        }
+    }
+    // The sum of all charges must not depend on the segments, which decide how a group is ranked.
+    let total_units: usize = results.iter().map(|group| group.total_hits).sum();
+    plan.work.charge_units((total_units - ranked_units) as u64)?;
     // A canceled filter has given a wrong result.
     plan.work.check_cancellation()?;
     Ok(results)

@@ -166,6 +166,10 @@ fn list_criteria<'a>(
 }
 
 impl<'a> QueryPlan<'a, '_> {
+    pub fn has_threshold(&self) -> bool {
+        self.request.score_threshold.is_some() && self.text.has_terms()
+    }
+
     /// Returns the hits at the positions `range`.
     pub fn rank_documents(
         &self,
@@ -173,8 +177,7 @@ impl<'a> QueryPlan<'a, '_> {
         needs_matches: bool,
     ) -> Result<QueryResult<'a>, ApiError> {
         self.charge_sort_keys(range.end)?;
-        let has_threshold = self.request.score_threshold.is_some() && self.text.has_terms();
-        if needs_matches && !has_threshold {
+        if needs_matches && !self.has_threshold() {
             return self.rank_matches(range);
         } else if !self.text.has_terms() {
             return self.rank_listing(range);
@@ -209,16 +212,12 @@ impl<'a> QueryPlan<'a, '_> {
         })
     }
 
-    /// Returns those of the `documents` of each segment that pass the filter.
-    pub fn apply_filter(&self, mut documents: Vec<Bitmap>) -> Vec<Bitmap> {
-        for (segment, documents) in self.index.segments().iter().zip(&mut documents) {
-            if let Some(filter) =
-                (!documents.is_empty()).then(|| self.bind_filter(segment)).flatten()
-            {
-                *documents = filter.select_documents(documents);
-            }
-        }
-        documents
+    /// Returns those of the ascending `ordinals` of `segment` that are live and pass the filter.
+    pub fn select_documents(&self, segment: &'a SegmentView, mut ordinals: Vec<u32>) -> Bitmap {
+        ordinals.dedup();
+        ordinals.retain(|&ordinal| segment.live().contains(ordinal));
+        self.bind_filter(segment).inspect(|filter| filter.retain_matches(&mut ordinals));
+        Bitmap::of(&ordinals)
     }
 
     /// Returns the first `count` hits among the `documents` of each segment, which all pass the filter.
@@ -261,7 +260,11 @@ impl<'a> QueryPlan<'a, '_> {
     }
 
     /// Like `rank_among`, for a `count` whose sort keys are already charged.
-    fn rank_candidates(&self, documents: &[Bitmap], count: usize) -> Result<Ranking<'a>, ApiError> {
+    pub fn rank_candidates(
+        &self,
+        documents: &[Bitmap],
+        count: usize,
+    ) -> Result<Ranking<'a>, ApiError> {
         let filters = documents.iter().map(SplitFilter::from);
         self.text.rank_documents(self.request, Some(&Vec::from_iter(filters)), count, 0)
     }

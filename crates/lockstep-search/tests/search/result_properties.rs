@@ -183,7 +183,7 @@ fn check_groups(scenario: &Scenario, random: &mut Random) {
 
 #[test]
 fn groups_match_the_model() {
-    for (seed, id_count, task_count) in [(0, 40, 12), (1, 300, 8), (2, 4000, 3)] {
+    for (seed, id_count, task_count) in [(0, 40, 12), (1, 300, 8), (2, 3000, 2), (3, 12_000, 1)] {
         let (mut scenario, random) =
             (Scenario::new(seed, id_count), &mut Random::from_key(&[seed, 2]));
         scenario

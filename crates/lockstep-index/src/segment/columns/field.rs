@@ -131,6 +131,26 @@ impl<'a> FieldView<'a> {
         self.select_documents(&codes, universe)
     }
 
+    /// Appends the documents that have `value` in any spelling, deleted ones included, in any order.
+    /// Returns `false` if `output` could exceed `max_length`, or the values are effective prices.
+    pub fn append_documents(
+        &self,
+        value: ColumnValue<'_>,
+        max_length: usize,
+        output: &mut Vec<u32>,
+    ) -> bool {
+        for (run, column) in self.iterate_runs() {
+            let codes = column.find_value(value);
+            if output.len() + column.count_postings(codes.clone()) > max_length {
+                return false;
+            }
+            column.visit_postings(codes, |ordinals| {
+                output.extend(ordinals.iter().filter(|&&ordinal| self.find_run(ordinal) == run))
+            });
+        }
+        self.prices.is_none()
+    }
+
     /// Whether one of `documents` has the field, with any value.
     pub fn exists_in(&self, documents: &Bitmap) -> bool {
         if let Some(prices) = &self.prices {
