@@ -41,7 +41,7 @@ threads (sending), I/O wait (disk), steal, and idle (waiting). Times of the 300 
 | Stored | 1.4 s: relayed while it arrives | **8.7; 9.7 s** | 10.5; 9.7 s | 22, 8, 0, 24, 45 | **The relay**: every replica received 25-38 MB/s | The slow host relayed all bytes to the next, and set the rate of all |
 | Prepared | 2.2 s: 14 core-seconds on the 6.5 cores that searches leave, while it arrives | 13.7; 13.2 s | 16.0; 14.2 s | 50, 4, 0, 18, 28 | It begins after the last byte. Finished hosts wait for the others | A slow host |
 | Applied | 10 ms later: two round trips | 14.0; 14.5 s | 16.5; 14.5 s | 32, 8, 0, 19, 41 | A quarter of the majority's time more, for the minority | The same |
-| Merged | 8 s later: 2.7 GB written. Its 20 core-seconds need 3 s | 29; 28 s | 42; 37 s | 28, 6, 0, 19, 46 | Its own two threads, which use 1.6 cores | A slow host |
+| Merged | 8 s later: 2.7 GB written. Its 20 core-seconds need 3 s | 29; 28 s | 42; 37 s | 28, 6, 0, 19, 46 | Its three threads use only 1.6 cores | A slow host |
 | The same without the slow hosts: stored; prepared; applied; merged | 1.4; 2.2; 2.2; 10 s | 2.3; 5.8; 6.1; 17 s | 2.8; 5.8; 6.3; 19 s | Until stored 35, 14, 1, 8, 42; then 75, 8, 0, 4, 12 | Preparation waits for the last byte | Steal of 11% |
 | Leader killed: slowest write | The election timeout | 0.29; 0.28 s | | Idle | The timeout | |
 | Empty node is fresh, 11.8 GB | 32-42 s: its disk | 63 s | | 11, 12, 1, 25, 50 | Three sources, at 201 MB/s together | |
