@@ -22,23 +22,24 @@ SECTOR_BYTES = 512
 METRIC_PATTERN = re.compile(
     r"^lockstep_(last_applied_task_uid|has_read_lease|is_leader|own_shard|payload_bytes|index_bytes"
     r"|index_segments|disk_free_bytes|snapshot_remaining_bytes|index_searches_total"
-    r"|index_search_seconds_total|hedged_reads_total|forwarded_reads_total|http_errors_total)"
+    r"|index_search_seconds_total|hedged_reads_total|forwarded_reads_total|http_errors_total"
+    r"|restarted_reads_total|shard_\w+_seconds_(?:sum|count))"
     r"(?:\{.*\})? (\S+)$",
     re.MULTILINE,
 )
 
 
-def read_fields(path):
-    return [line.split() for line in Path(path).read_text().splitlines()]
+def read_fields(path: Path) -> list[list[str]]:
+    return [line.split() for line in path.read_text().splitlines()]
 
 
-def read_host_counters(interface, disk):
-    ticks = map(int, read_fields("/proc/stat")[0][1:])
+def read_host_counters(interface: str, disk: str) -> dict[str, float]:
+    ticks = map(int, read_fields(Path("/proc/stat"))[0][1:])
     counters = {state: count * TICK_SECONDS for state, count in zip(CPU_STATES, ticks)}
     for direction in ["rx", "tx"]:
         path = Path(f"/sys/class/net/{interface}/statistics/{direction}_bytes")
         counters[direction] = int(path.read_text())
-    disk_fields = list(map(int, read_fields(f"/sys/class/block/{disk}/stat")[0]))
+    disk_fields = list(map(int, read_fields(Path(f"/sys/class/block/{disk}/stat"))[0]))
     counters["read"] = disk_fields[2] * SECTOR_BYTES
     counters["written"] = disk_fields[6] * SECTOR_BYTES
     counters["disk_busy"] = disk_fields[9] / 1000
@@ -48,18 +49,20 @@ def read_host_counters(interface, disk):
 class ThreadClocks:
     """Sums the CPU time of a node's threads by name, also across restarts of the node."""
 
-    def __init__(self, pid_file):
+    def __init__(self, pid_file: Path) -> None:
         self.pid_file = pid_file
-        self.thread_seconds = {}
-        self.totals = collections.Counter()
+        self.thread_seconds: dict[Path, float] = {}
+        self.totals: dict[str, float] = collections.defaultdict(float)
         self.heap_bytes = 0
 
-    def add_clock(self, thread_seconds, key, name, seconds):
+    def add_clock(
+        self, thread_seconds: dict[Path, float], key: Path, name: str, seconds: float
+    ) -> None:
         self.totals[name] += seconds - self.thread_seconds.get(key, 0)
         thread_seconds[key] = seconds
 
-    def update_totals(self):
-        thread_seconds = {}
+    def update_totals(self) -> None:
+        thread_seconds: dict[Path, float] = {}
         with contextlib.suppress(OSError, ValueError):
             process = Path(f"/proc/{int(self.pid_file.read_text())}")
             ticks = sum(map(int, read_fields(process / "stat")[0][13:15]))
@@ -77,12 +80,12 @@ class ThreadClocks:
         self.thread_seconds = thread_seconds
 
 
-def poll_metrics(url, interval, latest):
+def poll_metrics(url: str, interval: float, latest: dict[str, dict[str, float]]) -> None:
     """Keeps the node's metrics, summed over their labels, in `latest["metrics"]`."""
     headers = {"Authorization": f"Bearer {os.environ.get('LOCKSTEP_MASTER_KEY', '')}"}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
-        metrics = collections.Counter()
+        metrics: dict[str, float] = collections.defaultdict(float)
         with contextlib.suppress(OSError, http.client.HTTPException):
             request = urllib.request.Request(f"{url}/metrics", headers=headers)
             with opener.open(request, timeout=2) as response:
@@ -92,7 +95,7 @@ def poll_metrics(url, interval, latest):
         time.sleep(interval)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pid-file", type=Path, required=True, help="holds the node's process id")
     parser.add_argument("--url", help="the node's base URL; omit it on a load generator")
@@ -100,7 +103,8 @@ def main():
     parser.add_argument("--disk", required=True, help="block device of the data, such as vda")
     parser.add_argument("--interval", type=float, default=0.25, help="seconds between samples")
     options = parser.parse_args()
-    clocks, latest = ThreadClocks(options.pid_file), {"metrics": {}}
+    clocks = ThreadClocks(options.pid_file)
+    latest: dict[str, dict[str, float]] = {"metrics": {}}
     if options.url:
         arguments = (options.url, options.interval, latest)
         threading.Thread(target=poll_metrics, args=arguments, daemon=True).start()

@@ -43,6 +43,9 @@ pub async fn load_catalog_concurrently(
         }
         updates.extend(catalog.generate_load(index));
     }
+    if catalog.has_equal_indexes {
+        updates.sort_by_key(|update| update.ids.iter().next());
+    }
     if catalog.price_list_count > 0 {
         let settings = Catalog::build_price_index_settings().to_string().into();
         let path = format!("/indexes/{PRICE_INDEX_UID}/settings");

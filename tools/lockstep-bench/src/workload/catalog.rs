@@ -42,6 +42,10 @@ pub struct Catalog {
     pub document_count: u64,
     #[arg(long = "indexes", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub index_count: u64,
+    /// Give all indexes the same size and traffic, and load them in turn, as a test of scaling over shards needs.
+    #[arg(long = "equal-indexes")]
+    #[serde(default)]
+    pub has_equal_indexes: bool,
     #[arg(long, value_enum, default_value = "reference")]
     pub schema: Schema,
     #[arg(long, value_enum, default_value = "searchable")]
@@ -71,6 +75,7 @@ impl Catalog {
             seed,
             document_count,
             index_count,
+            has_equal_indexes: false,
             schema,
             profile,
             price_list_count: 0,
@@ -84,7 +89,8 @@ impl Catalog {
 
     /// The fraction of documents, searches and updates that belongs to `index`.
     pub fn compute_index_weight(&self, index: u64) -> f64 {
-        let compute_weight = |index: u64| ((index + 1) as f64).powf(-INDEX_SIZE_EXPONENT);
+        let exponent = if self.has_equal_indexes { 0.0 } else { INDEX_SIZE_EXPONENT };
+        let compute_weight = |index: u64| ((index + 1) as f64).powf(-exponent);
         compute_weight(index) / (0..self.index_count).map(compute_weight).sum::<f64>()
     }
 
