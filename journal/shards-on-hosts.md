@@ -8,3 +8,6 @@ tail of a fan-out between hosts.
 
 Does the fan-out with batched calls and a load-aware choice of members remove the tail and the collapse of the first run? Both
 builds run alternately on the same 27 hosts, with 60 million documents, which load in a third of the time.
+
+Do search throughput and load rate grow linearly with whole indexes on 1 to 8 shards, and do they serve the reference catalog of
+60 million documents? Small members answer that, since only the ratio matters.
