@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use crate::check::Answer;
 use crate::event_log::{append_event, convert_to_unix_seconds};
 use crate::opensearch;
-use crate::workload::{Catalog, Change, IdSet, PRICE_INDEX_UID, Request, Update};
+use crate::workload::{Catalog, Change, IdSet, PRICE_INDEX_UID, Random, Request, Update};
 
 const SEARCH_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -286,9 +286,14 @@ impl Target {
             let separator = if path.contains('?') { '&' } else { '?' };
             path += &format!("{separator}customMetadata={}", update.format_label());
         }
-        let key =
-            format!("{index_uid}-{}-{}", update.number, update.ids.iter().next().unwrap_or(0));
-        self.submit_task(update.number, method, &path, &key, bodies[0].clone()).await
+        let first_id = update.ids.iter().next().unwrap_or(0);
+        let key = format!("{index_uid}-{}-{first_id}", update.number);
+        let selector = match update.number {
+            // The tasks of a load share one number, and are spread over the nodes too.
+            0 => Random::from_key(&[update.index, first_id]).sample_below(1 << 32),
+            number => number,
+        };
+        self.submit_task(selector, method, &path, &key, bodies[0].clone()).await
     }
 
     /// Retries on successive nodes with one idempotency key.
