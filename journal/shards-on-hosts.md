@@ -1,13 +1,87 @@
-# One index of 200 million documents
+# Shards on separate hosts
 
-## Question
+## Questions
 
-Do 8 partitions of 3 members load 200 million documents faster than one node would, and answer 12,000 searches/s at a p99 of 30 ms
-beside the update stream, through the loss of a host and of a zone? One machine holds neither the 300 GB of replicas nor the
-tail of a fan-out between hosts.
+1. Do 8 partitions of 3 members load 200 million documents faster than one node would, and answer 12,000 searches/s at a p99 of 30 ms
+   beside the update stream, through the loss of a host and of a zone? One machine holds neither the 300 GB of replicas nor the
+   tail of a fan-out between hosts.
+2. Does the fan-out with batched calls and a load-aware choice of members remove the tail and the collapse of the first run? Both
+   builds run alternately on the same 27 hosts, with 60 million documents, which load in a third of the time.
+3. Do search throughput and load rate grow linearly with whole indexes on 1 to 8 shards, and do they serve the reference catalog of
+   60 million documents? Small members answer that, since only the ratio matters.
+4. After the changes that these runs caused, what are the answers to the first question, and the table of five replicas?
 
-Does the fan-out with batched calls and a load-aware choice of members remove the tail and the collapse of the first run? Both
-builds run alternately on the same 27 hosts, with 60 million documents, which load in a third of the time.
+The hosts, the method and the shares are those of [where-the-time-goes.md](where-the-time-goes.md). Three voters held no documents, and each
+of three zones had one voter and one member of each shard. One generator sent the updates, and four sent searches to the 24 members,
+each to the one with the fewest open requests. A lost host or zone was cut off silently, so no connection was reset.
 
-Do search throughput and load rate grow linearly with whole indexes on 1 to 8 shards, and do they serve the reference catalog of
-60 million documents? Small members answer that, since only the ratio matters.
+**Steal time dominates every latency here.** At any time three to six members lost 30-60% of their CPU time to other virtual machines,
+and which ones changed within minutes. No host was selected or replaced for that.
+
+## 200 million documents, f1e084fe
+
+None of 4.4 million answers was wrong. Twelve were also audited against a scan of the whole model, which takes minutes of 8 cores for each.
+Shares are of the members: computing, sending, disk, steal, waiting.
+
+| Phase | Limit, and how it is counted | Half | 90% | Last | Shares | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load of 99.5 GB, 4 tasks in flight | 290-450 s: every node receives every byte, at 222-347 MB/s. A member's 2,300 core-seconds need 290 s | 849 s | 859 s | 859 s | 34, 10, 3, 12, 41 | Payloads. One wait of 70 s was for a member that was behind | Slow members redid missed preparations, and copied 20 snapshots |
+| Its merges | | 889 s | 931 s | 948 s | | | Not traced |
+| 300 MB beside 12,000 searches/s: stored | 1.4 s | 7.3 s | 7.5 s | 7.8 s | 41, 12, 0, 12, 34 | The relay, at 40 MB/s | |
+| Prepared | 1.8 s: 1.6 core-seconds more | 8.3 s | 8.5 s | 9.0 s | 60, 11, 0, 8, 21 | The last byte | A slow host |
+| Applied | The same | 9.3 s | 9.5 s | 9.5 s | 48, 10, 0, 9, 32 | The slow member, and the decision | |
+| An empty member is fresh, 12 GB, in an overloaded cluster | 32-43 s: its disk | 111 s | | | | Two sources, at 115 MB/s together | |
+
+The load ran at 117 MB/s, 1.6 times the 72 MB/s of five full replicas. Each member indexes an eighth of the rows, but receives, relays,
+hashes and writes all of them, which took about 1.5 of its cores. It held up to 6.6 GB of payloads beside an index of 12 GB.
+
+| Searches/s | p50, ms | p99, ms | Small task acknowledged, p50; visible on all, p50 and p99, ms |
+| --- | --- | --- | --- |
+| 1,000, during the load's merges | 13-15 | 90-136 | 28; 68, 346 |
+| 3,000 | 14-15 | 70-72 | 43; 115, 827 |
+| 6,000 | 13-16 | 53-101 | 39; 89, 295 |
+| 12,000 | 23-33 | 154-166 | 49; 165, 793 |
+| 12,000 with two bulk tasks, a minute later | 18-19 | 78-81 | 49; 120, 8,400 |
+| 12,000, the best 8 s (7% steal) | 13-15 | 36-47 in most seconds | |
+| 12,000 without one host | 20-31 | **270-315 for all 25 s** | |
+| 12,000 without a zone | **1,400** | A quarter failed | Acknowledged within 0.6-3.5 s |
+| 16,000 and 22,000 | 1,450 or failed | About 10,000 a second were answered | 660-710 |
+
+The limit of a search is 5.5 ms: two round trips, 0.7 ms on a partition and the driver's timer. At 12,000 a second the members' shares
+were 44, 11, 0, 15, 30. A search made 7.4 calls and 0.3-0.8 hedges, and sent 38 KB. It cost 5.5 ms of CPU on the search threads, 1.1 ms on the
+peer transport and 1.9 ms in the tunnel.
+
+- **What fails first is the weakest shard.** Without a zone, a shard with one slow member of two saturated, and every search waited for it
+  while the other shards were a quarter idle. Calls rose to 9-10.6 for each answer.
+- **It stayed overloaded for the 30 s after the zone returned**, when two members of one shard had 50-60% steal, and again later with all
+  members up. Even 6,000 searches/s failed without a zone, once the mean steal was 29%.
+- Saturated members lost their leases, so some searches got 503 or `stale: true`, and acknowledgements took seconds.
+- **A lost member was still called**, and over 1% of the searches waited 250 ms for it.
+
+## The second fan-out, 68feaf42
+
+60 million documents on the same layout, on other hosts with a mean steal of 9-20%. The builds alternated on one data set, for 14 s at the first rate and
+11 s at the second. Latencies are those of the median second, and CPU time includes the tunnel. No answer was wrong.
+
+| Build, and its runs | 12,000/s: p50; p99, ms | CPU, ms | 30,000/s: answered | p50; p99, ms | Hedges for each search | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| f1e084fe, three | 14-28; 42-92 | 6.8-7.0 | 27,100-28,300 | 70-592; 280-895 | 0.86 | 5.0-5.2 |
+| 68feaf42, three | 14-20; 51-74 | 6.1-6.2 | 29,100-30,000 | 32-43; 97-169 | 0.10-0.21 | 4.0-4.1 |
+| The same with `--shard-batch-delay-ms 0`, two | 18-20; 68-74 | 6.8-6.9 | 27,600-29,400 | 54-67; 188-200 | 0.07 | 4.5-4.6 |
+
+Some failures at 30,000 are those of one generator with 60% steal. At 16,000 searches/s, a lost host and a lost zone then failed no search, and after
+their first second left the p99 where it was, at 90-100 ms.
+
+**The latency at a moderate rate did not change.** A round takes 10-14 ms, of which a call waits 0.1-0.2 ms in its member's queue and runs
+for 0.35 ms. The rest is the slowest of seven round trips between hosts with steal.
+
+## The relay chain, 6a303c73
+
+3.6 GB into 8 partitions of 4-core members, all uploaded to one voter, alternating on the same hosts.
+
+| Build | Load, s | Steal of that voter | Copies that it sent | Members sent, MB/s |
+| --- | --- | --- | --- | --- |
+| f1e084fe | 51.8; 35.6 | 44; 5% | 1.2; 1.0 | 53-124, for 101 received |
+| 6a303c73 | 46.4; 48.0 | 39; 46% | 1.9; 1.7 | 47-84, for 75 received |
+
+That voter's steal decided each run, so the comparison shows no gain or loss. The benchmark sent it every task of a load, and now spreads them.
