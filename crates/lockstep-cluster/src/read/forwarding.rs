@@ -31,8 +31,9 @@ const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
 const MAX_OPEN_ATTEMPT_COUNT: usize = 3;
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// See [`Attempts::postpone_hedge`].
-const MIN_SHARD_HEDGE_DELAY: Duration = Duration::from_millis(5);
-/// Each first attempt earns one credit and a hedge costs nine, so a tenth of all are hedges.
+const MIN_SHARD_HEDGE_DELAY: Duration = Duration::from_millis(4);
+/// Each first attempt earns one credit and a hedge costs nine, so a tenth of all are hedges. A call to a
+/// shard earns two, because a read waits for the slowest of its calls.
 const HEDGE_COST: u32 = 9;
 const MAX_HEDGE_CREDIT: u32 = 100 * HEDGE_COST;
 /// For how long a target that was slow, failed or declined is tried last.
@@ -139,8 +140,8 @@ impl Forwarder {
         }
     }
 
-    pub fn get_min_latency(&self, targets: &[NodeId]) -> Duration {
-        self.shard.as_ref().map_or(Duration::ZERO, |(members, _)| members.get_min_latency(targets))
+    pub fn get_median_latency(&self) -> Duration {
+        self.shard.as_ref().map_or(Duration::ZERO, |(members, _)| members.get_median_latency())
     }
 
     pub fn is_down(&self, target: NodeId) -> bool {
@@ -182,7 +183,7 @@ impl Forwarder {
 
     fn earn_hedge_credit(&self) {
         let credit = &mut self.statistics.lock().hedge_credit;
-        *credit = MAX_HEDGE_CREDIT.min(*credit + 1);
+        *credit = MAX_HEDGE_CREDIT.min(*credit + 1 + u32::from(self.shard.is_some()));
     }
 
     fn spend_hedge_credit(&self) -> bool {

@@ -19,6 +19,8 @@ const SAMPLE_WEIGHT: f64 = 0.125;
 const MAX_SAMPLE_RATIO: u32 = 4;
 /// A member's latency counts half after this long without a call, so that it is measured again.
 const LATENCY_DECAY_DURATION: Duration = Duration::from_millis(250);
+/// Each sample moves the median toward itself by this factor.
+const MEDIAN_STEP: f64 = 1.05;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A member with this backoff has failed four times since its last answer, and counts as *down*.
@@ -46,7 +48,11 @@ impl MemberLoad {
 }
 
 #[derive(Default)]
-pub(super) struct ShardMembers(Mutex<BTreeMap<NodeId, MemberLoad>>);
+pub(super) struct ShardMembers {
+    loads: Mutex<BTreeMap<NodeId, MemberLoad>>,
+    /// Of the recent calls to all members. Unlike a mean, it ignores the stalls of a host.
+    median_latency: Mutex<Duration>,
+}
 
 /// Counts a call as open until it is dropped.
 pub(super) struct OpenCall {
@@ -64,7 +70,7 @@ impl ShardMembers {
         candidates: &[NodeId],
         batch_target: Option<NodeId>,
     ) -> Option<NodeId> {
-        let (mut loads, now) = (self.0.lock(), Instant::now());
+        let (mut loads, now) = (self.loads.lock(), Instant::now());
         candidates.iter().copied().min_by_key(|id| {
             let load = loads.entry(*id).or_insert_with(|| MemberLoad::new(now));
             (load.avoided_until > now, Some(*id) != batch_target, load.estimate_wait(now))
@@ -72,18 +78,16 @@ impl ShardMembers {
     }
 
     pub fn is_down(&self, id: NodeId) -> bool {
-        self.0.lock().get(&id).is_some_and(|load| load.backoff >= DOWN_BACKOFF)
+        self.loads.lock().get(&id).is_some_and(|load| load.backoff >= DOWN_BACKOFF)
     }
 
-    /// Returns the lowest recent latency among `candidates`.
-    pub fn get_min_latency(&self, candidates: &[NodeId]) -> Duration {
-        let loads = self.0.lock();
-        candidates.iter().filter_map(|id| Some(loads.get(id)?.latency)).min().unwrap_or_default()
+    pub fn get_median_latency(&self) -> Duration {
+        *self.median_latency.lock()
     }
 
     /// Returns the number of open calls, and the highest latency of a member that has one.
     pub fn get_load(&self) -> (u32, Duration) {
-        let loads = self.0.lock();
+        let loads = self.loads.lock();
         let busy = loads.values().filter(|load| load.open_count > 0);
         busy.fold((0, Duration::ZERO), |(count, max), it| {
             (count + it.open_count, max.max(it.latency))
@@ -93,14 +97,15 @@ impl ShardMembers {
     /// The failures of concurrent calls count once.
     pub fn avoid_member(&self, id: NodeId) {
         let now = Instant::now();
-        if let Some(load) = self.0.lock().get_mut(&id).filter(|load| load.avoided_until <= now) {
+        if let Some(load) = self.loads.lock().get_mut(&id).filter(|load| load.avoided_until <= now)
+        {
             load.backoff = (load.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
             load.avoided_until = now + load.backoff;
         }
     }
 
     pub fn begin_call(self: &Arc<Self>, target: NodeId, sent_at: Instant) -> OpenCall {
-        let (mut loads, now) = (self.0.lock(), Instant::now());
+        let (mut loads, now) = (self.loads.lock(), Instant::now());
         let load = loads.entry(target).or_insert_with(|| MemberLoad::new(now));
         (load.open_count, load.last_call_at) = (load.open_count + 1, now);
         OpenCall { members: self.clone(), target, started_at: sent_at, is_answered: false }
@@ -115,10 +120,16 @@ impl OpenCall {
 
 impl Drop for OpenCall {
     fn drop(&mut self) {
-        let mut loads = self.members.0.lock();
+        let mut loads = self.members.loads.lock();
         let load = loads.get_mut(&self.target).expect("no member is removed");
-        let sample =
-            self.started_at.elapsed().min(load.latency.max(INITIAL_LATENCY) * MAX_SAMPLE_RATIO);
+        let (duration, mut median) =
+            (self.started_at.elapsed(), self.members.median_latency.lock());
+        if duration > *median {
+            *median = median.mul_f64(MEDIAN_STEP).max(INITIAL_LATENCY);
+        } else if self.is_answered {
+            *median = median.div_f64(MEDIAN_STEP);
+        }
+        let sample = duration.min(load.latency.max(INITIAL_LATENCY) * MAX_SAMPLE_RATIO);
         load.open_count -= 1;
         if self.is_answered || sample > load.latency {
             load.latency =
@@ -160,9 +171,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn slow_and_silent_members_get_few_calls_until_they_recover() {
-        let members = Arc::default();
+        let members = Arc::<ShardMembers>::default();
         let counts = count_calls(&members, [Some(5), Some(40), Some(5)]).await;
         assert!((1..250).contains(&counts[1]), "{counts:?}");
+        assert!((4..7).contains(&members.get_median_latency().as_millis()));
         let counts = count_calls(&members, [None, Some(5), Some(5)]).await;
         assert!((1..50).contains(&counts[0]), "{counts:?}");
         assert_eq!(MEMBERS.map(|id| members.is_down(id)), [true, false, false]);

@@ -85,7 +85,7 @@ impl ReadCoordinator {
                 return Err(ShardFailure::Refused(build_failure_error(None)));
             }
             attempts.postpone_hedge(now, || {
-                let time = round.get_hedge_time(forwarder.get_min_latency(&live_members), now);
+                let time = round.get_hedge_time(forwarder.get_median_latency(), now);
                 if forwarder.has_spare_hedge_credit() {
                     time
                 } else {

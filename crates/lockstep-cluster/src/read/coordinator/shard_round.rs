@@ -75,15 +75,15 @@ pub(super) struct Round {
 }
 
 impl Round {
-    /// Returns the earliest time of a hedge, as known at `now`. `member_latency` is the lowest recent
-    /// one in the call's shard.
-    pub fn get_hedge_time(&self, member_latency: Duration, now: Instant) -> Instant {
+    /// Returns the earliest time of a hedge, as known at `now`. `shard_latency` is the recent median of
+    /// the call's shard.
+    pub fn get_hedge_time(&self, shard_latency: Duration, now: Instant) -> Instant {
         let round_latency = match self.first_reply_latency.get() {
             Some(latency) => *latency,
             None if self.call_count >= MIN_COMPARED_CALL_COUNT => now - self.started_at,
             None => Duration::ZERO,
         };
-        self.started_at + round_latency.max(member_latency) * HEDGE_LATENCY_RATIO
+        self.started_at + round_latency.max(shard_latency) * HEDGE_LATENCY_RATIO
     }
 }
 
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn a_call_is_hedged_only_if_it_is_much_slower_than_its_round_and_its_shard() {
         let (started_at, millis) = (Instant::now(), Duration::from_millis);
-        let is_hedged_at = |call_count, first_reply: Option<u64>, member_latency, elapsed| {
+        let is_hedged_at = |call_count, first_reply: Option<u64>, shard_latency, elapsed| {
             let round = Round {
                 version: ReadVersion {
                     position: AppliedPosition {
@@ -190,7 +190,7 @@ mod tests {
                 first_reply_latency: first_reply.map_or(OnceLock::new(), |it| millis(it).into()),
             };
             let now = started_at + millis(elapsed);
-            round.get_hedge_time(millis(member_latency), now) <= now
+            round.get_hedge_time(millis(shard_latency), now) <= now
         };
         assert!(is_hedged_at(7, Some(3), 3, 10));
         assert!(is_hedged_at(1, None, 3, 10));
