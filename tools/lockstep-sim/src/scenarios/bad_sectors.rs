@@ -291,7 +291,8 @@ enum TaskCost {
 }
 
 impl Request for Preparation {
-    type Response = ();
+    /// The name of a reply that has no fields.
+    type Response = String;
     const SERVICE: &'static str = "replica.prepare";
     const LANE: Lane = Lane::Control;
 }
@@ -319,5 +320,23 @@ fn page_errors_of_an_ended_session_cause_no_further_reload() {
         engine.set_preparation_fault(Some(PreparationFault::UnreadablePage));
         simulation.run_for_millis(15_000);
         assert_eq!(engine.get_load_count(), load_count + 1);
+    });
+}
+
+#[test]
+fn late_replica_leaves_a_registered_task_to_its_applier() {
+    run_cluster(5, |simulation, leader, followers| {
+        simulation.wait_for_truncation();
+        let engine = simulation.get_process(followers[1]).engine.clone();
+        engine.set_batches_stalled(true);
+        let payload = simulation.retain_payload(leader, followers[0], SMALL_BODY_BYTES);
+        let address = simulation.hosts[followers[1]].config.get_own_address().to_owned();
+        let (operation, cost) = (create_document_write(VALID_INDEX), TaskCost::Small);
+        let lockstep_tasks::TaskOperation::Index(operation) = operation else { unreachable!() };
+        let request = Preparation { operation, payload, preceding_task_uid: None, cost };
+        let reply = simulation.call_node(leader, move |node| async move {
+            node.endpoint().call(&address, &request, Duration::from_secs(10)).await.unwrap()
+        });
+        assert_eq!((&*reply, engine.count_preparations()), ("Skipped", 0));
     });
 }

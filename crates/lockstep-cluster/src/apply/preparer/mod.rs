@@ -12,7 +12,7 @@ use std::time::Duration;
 use crashes::CrashCounter;
 use lockstep_payload::{PayloadError, UploadDescriptor};
 use lockstep_runtime::{Lane, Priority, Request};
-use lockstep_tasks::PayloadStatus;
+use lockstep_tasks::{PayloadStatus, TaskState};
 use lockstep_types::{
     EngineError, IndexOperation, PayloadId, PayloadRef, Placement, TaskUid, VerifiedPayload,
     WriteSet,
@@ -78,6 +78,11 @@ enum PreparationFailure {
     Crashed,
     NoSpace,
     Other(String),
+}
+
+/// Whether a registered task from `first_uid` on has `payload`.
+fn has_task_from(state: &TaskState, first_uid: TaskUid, payload: PayloadRef) -> bool {
+    state.get_replay_tasks_from(first_uid).any(|task| task.payload == Some(payload))
 }
 
 pub(crate) struct Preparer {
@@ -186,9 +191,8 @@ impl Preparer {
             Err(_) => return PreparationReply::Skipped,
         };
         // The applier indexes a registered task itself, and may not find a preparation that begins now.
-        let status =
-            self.context.consensus.read_state(|state| state.get_payload_status(payload.id));
-        if matches!(status, PayloadStatus::Retained(_)) {
+        let applied_task_count = count_tasks(self.state.get_position());
+        if self.context.consensus.read_state(|it| has_task_from(it, applied_task_count, payload)) {
             return PreparationReply::Skipped;
         }
         // Recorded first, so that discarding an older payload with the same bytes spares it.
@@ -269,10 +273,7 @@ impl Preparer {
         let mut hashes = Vec::new();
         let applied_task_count = count_tasks(self.state.get_position());
         self.context.consensus.read_state(|state| {
-            let is_unapplied = |payload| {
-                let mut tasks = state.get_replay_tasks_from(applied_task_count);
-                tasks.any(|task| task.payload == Some(payload))
-            };
+            let is_unapplied = |payload| has_task_from(state, applied_task_count, payload);
             let mut prepared = self.prepared_payloads.lock();
             let obsolete = prepared.extract_if(.., |(id, _)| match state.get_payload_status(*id) {
                 PayloadStatus::Pending => false,
