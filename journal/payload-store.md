@@ -131,8 +131,9 @@ with 20-55% steal held five replicas at 25-38 MB/s. The model reproduces both. S
 | A chain in the order of asking. A slow member relays nothing, and waits for the others to ask | 1.50 | 2.78 | 2.83 | 1.53 | 3.30 | 19.2 |
 | An explicit chain. A member with a backlog and a low rate moves to its end | 1.49 | 1.51 | 1.60 | 4.47 | 10.8 | 18.1 |
 | The same, with a grace period after a change of relay, and ordered by the count of slow samples | 1.49 | 1.51 | 1.60 | 1.69 | 3.30 | 4.9 |
-| The same, and moved members skip slow relays (current) | 1.48 | 1.50 | 1.59 | 1.78 | 2.3 | 3.3-4.0 |
-| Its next uploads, which the slow members join at the end | | | | | 1.47 | 2.0-3.7 |
+| The same, and moved members skip slow relays | 1.48 | 1.50 | 1.59 | 1.78 | 2.3 | 3.3-4.0 |
+| The same, but the head moves by one position, and timeouts follow the last read (current) | 1.49 | 1.50 | 1.59 | 2.08 | 2.27 | 4.7 |
+| Its next uploads, which the slow members join at the end | | | | | 1.47 | 2.4-2.5 |
 
 Wrong guesses:
 
@@ -142,8 +143,10 @@ Wrong guesses:
   healthy members to the first one.
 - **"Whoever has a backlog and a low rate is slow."** So is its successor, until its reads from the old relay have ended.
   Without a grace period the whole chain rotated, one member in each sample.
-- **"The client's rate is the standard."** A client can be faster than every link. It now counts only for the first member,
-  and only until two have been moved.
+- **"The client's rate is the standard."** A client can be faster than every link. It counts only for the head of the chain.
+- **"A head that lags behind the origin is slow."** On hosts, an origin with 39-46% steal and four uploads sent 1.75-1.9
+  copies, and the load was only 8-10% faster than with the tree. Both voters had been moved to the end, and reads that timed
+  out went to the origin. The model gives 1.94 copies for six uploads, and with the current rules 1.09. Those have not run on hosts.
 
 A chain costs a hop for each member: with 100 members and the slower client it takes 2.91 s, and the tree 2.69 s. An upload
 below 1 MiB for each non-voter therefore keeps the tree. Several slow members in a long chain are found one after the other,

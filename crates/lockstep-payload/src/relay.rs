@@ -34,7 +34,7 @@ const ROUND_TRIP_PER_CHUNK: Duration = Duration::from_millis(1);
 /// locations than it can send chunks.
 const NON_VOTER_RUN_CHUNK_COUNT: u32 = 8;
 const MIN_RELAY_TIMEOUT: Duration = Duration::from_millis(200);
-/// A relay may take this many times as long as the last read from the origin.
+/// A relay may take this many times as long as the last successful read.
 const RELAY_TIMEOUT_FACTOR: u32 = 3;
 /// For this long after it was slow, a member joins uploads at the end of their chain.
 const SLOW_MEMBER_DURATION: Duration = Duration::from_secs(30);
@@ -108,7 +108,7 @@ pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) ->
             announcement,
             is_voter: members.local_id.is_some_and(|id| members.voter_ids.contains(&id)),
             locations: Mutex::default(),
-            origin_read_time: Mutex::default(),
+            last_read_time: Mutex::default(),
             window: Window::default(),
         });
         tokio::spawn(async move {
@@ -150,7 +150,7 @@ struct UploadCopy {
     is_voter: bool,
     /// By the offset of a run, for the runs in the window.
     locations: Mutex<BTreeMap<u64, Arc<OnceCell<ChunkLocation>>>>,
-    origin_read_time: Mutex<Duration>,
+    last_read_time: Mutex<Duration>,
     window: Window,
 }
 
@@ -255,21 +255,24 @@ impl UploadCopy {
         let (started_at, timeout) = (Instant::now(), self.store.state.config.get_chunk_timeout());
         let chunk =
             call_peer(&self.store, &self.announcement.origin_address, &read, timeout).await?;
-        *self.origin_read_time.lock() = started_at.elapsed();
+        *self.last_read_time.lock() = started_at.elapsed();
         Ok(chunk)
     }
 
     async fn read_from_relay(&self, location: &ChunkLocation, read: &ReadChunk) -> Option<Bytes> {
-        let timeout = MIN_RELAY_TIMEOUT + *self.origin_read_time.lock() * RELAY_TIMEOUT_FACTOR;
+        let timeout = MIN_RELAY_TIMEOUT + *self.last_read_time.lock() * RELAY_TIMEOUT_FACTOR;
         // A member outwaits its relay, which may have to find another relay itself.
         let timeout = timeout + timeout * (location.depth + u32::from(!self.is_voter)) / 4;
         let timeout = timeout.min(self.store.state.config.get_chunk_timeout());
         let (endpoint, address) = (&self.store.state.endpoint, location.relay_address.as_ref()?);
+        let started_at = Instant::now();
         let response = match self.is_voter {
             true => endpoint.call(address, read, timeout).await,
             false => endpoint.call(address, &RelayChunk(*read), timeout).await,
         };
-        response.ok()?.ok()
+        let chunk = response.ok()?.ok()?;
+        *self.last_read_time.lock() = started_at.elapsed();
+        Some(chunk)
     }
 }
 

@@ -24,9 +24,6 @@ const MIN_BACKLOG_CHUNK_COUNT: u64 = 20;
 /// A slow member has less than this fraction of the best rate, which decays with each sample.
 const SLOW_RATE_FRACTION: f64 = 0.6;
 const BEST_RATE_DECAY: f64 = 0.95;
-/// Behind a slow first member, none shows a better rate. So that one is also compared with the client,
-/// until this many have been moved: the client may be faster than every link.
-const MAX_EXPLORATION_COUNT: usize = 2;
 const MAX_GRACE_PERIOD: Duration = Duration::from_millis(600);
 /// One slow sample can be the fault of an earlier relay.
 const MIN_LASTING_SLOW_COUNT: u32 = 2;
@@ -41,6 +38,8 @@ pub(crate) struct Tracker {
     chain: Vec<Node>,
     sampled_at: Instant,
     best_bytes_per_second: f64,
+    /// The earliest time of the next change of the head, and the interval after that change.
+    head_change: (Instant, Duration),
     retry_count: usize,
 }
 
@@ -50,6 +49,8 @@ struct Node {
     is_voter: bool,
     /// The number of samples in which it was slow.
     slow_count: u32,
+    /// How often it has given up the head of the chain.
+    yield_count: usize,
     /// Whether it had at least half of a slow member's highest rate in the last sample.
     has_relay_rate: bool,
     /// The end of the last run that it has asked for.
@@ -74,6 +75,7 @@ impl Tracker {
             chain: vec![Node::default()],
             sampled_at: now,
             best_bytes_per_second: 0.0,
+            head_change: (now, SAMPLE_INTERVAL * 2),
             retry_count: 0,
         }
     }
@@ -137,29 +139,30 @@ impl Tracker {
         let decayed_rate = self.best_bytes_per_second * BEST_RATE_DECAY;
         self.best_bytes_per_second =
             self.chain[1..].iter().map(compute_rate).fold(decayed_rate, f64::max);
-        let is_exploring =
-            self.chain.iter().filter(|it| it.slow_count > 0).count() < MAX_EXPLORATION_COUNT;
-        let mut client_rate = is_exploring.then(|| compute_rate(&self.chain[0]));
         let min_rate = self.best_bytes_per_second * SLOW_RATE_FRACTION;
-        let (backlog_bytes, mut relay_bytes) =
-            (self.get_backlog_bytes(), self.chain[0].received_bytes);
-        self.chain[0].sampled_bytes = relay_bytes;
-        for node in &mut self.chain[1..] {
-            let client_rate = client_rate.take().unwrap_or(0.0);
+        // Behind a slow head, no member shows a better rate.
+        let min_head_rate = min_rate.max(compute_rate(&self.chain[0]) * SLOW_RATE_FRACTION);
+        let (backlog_bytes, mut relay_bytes) = (self.get_backlog_bytes(), 0);
+        let old_relays = BTreeMap::from_iter(
+            self.chain.windows(2).map(|pair| (pair[1].address.clone(), pair[0].address.clone())),
+        );
+        let mut is_head_slow = false;
+        for (position, node) in self.chain.iter_mut().enumerate() {
             node.grace_end
                 .take_if(|(offset, deadline)| node.sampled_bytes >= *offset || now >= *deadline);
-            if relay_bytes >= node.received_bytes + backlog_bytes
-                && compute_rate(node) < min_rate.max(client_rate * SLOW_RATE_FRACTION)
-                && node.grace_end.is_none()
-            {
+            let is_behind =
+                relay_bytes >= node.received_bytes + backlog_bytes && node.grace_end.is_none();
+            if position == 1 {
+                is_head_slow = is_behind && compute_rate(node) < min_head_rate;
+            } else if is_behind && compute_rate(node) < min_rate {
                 (node.slow_count, node.pinned_bytes) = (node.slow_count + 1, node.relayed_bytes);
             }
             node.has_relay_rate = compute_rate(node) >= min_rate / 2.0;
             (node.sampled_bytes, relay_bytes) = (node.received_bytes, node.received_bytes);
         }
-        let old_relays = BTreeMap::from_iter(
-            self.chain.windows(2).map(|pair| (pair[1].address.clone(), pair[0].address.clone())),
-        );
+        if is_head_slow && now >= self.head_change.0 {
+            self.change_head(now);
+        }
         self.chain.sort_by_key(|node| node.slow_count);
         for position in 1..self.chain.len() {
             if old_relays[&self.chain[position].address] != self.chain[position - 1].address {
@@ -169,7 +172,18 @@ impl Tracker {
         }
     }
 
-    /// Returns where the caller reads its run, which has `length` bytes. A retry gets a node that has it.
+    /// The origin may be what limits the head, so the head gives way to only one more member each time.
+    fn change_head(&mut self, now: Instant) {
+        let head = &mut self.chain[1];
+        (head.yield_count, head.pinned_bytes) = (head.yield_count + 1, head.relayed_bytes);
+        let end = (head.yield_count + 2).min(self.chain.len());
+        self.chain[1..end].rotate_left(1);
+        let interval = self.head_change.1;
+        self.head_change = (now + interval, interval * 2);
+    }
+
+    /// Returns where the caller reads its run, which has `length` bytes. A retry gets a member that has it,
+    /// if there is one.
     pub fn locate_run(&mut self, request: &LocateChunk, length: u32) -> ChunkLocation {
         let position = self.find_position(&request.relay_address).unwrap_or(0);
         let (mut relay_position, mut depth) = (self.find_relay(position, request.offset), 0);
@@ -178,8 +192,10 @@ impl Tracker {
                 (1..self.chain.len()).filter(|it| self.chain[*it].received_bytes > request.offset);
             let holders = Vec::from_iter(holders);
             self.retry_count += 1;
-            relay_position =
-                self.retry_count.checked_rem(holders.len()).map_or(0, |it| holders[it]);
+            relay_position = self
+                .retry_count
+                .checked_rem(holders.len())
+                .map_or(relay_position, |it| holders[it]);
         }
         let end_offset = request.offset + self.chunk_bytes * u64::from(request.chunk_count);
         self.chain[position].requested_bytes = self.chain[position].requested_bytes.max(end_offset);

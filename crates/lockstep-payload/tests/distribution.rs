@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use lockstep_payload::{PayloadConfig, PayloadStore};
 use lockstep_runtime::system::create_runtime;
 use lockstep_runtime::{
@@ -19,13 +20,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const SCALE: usize = 256;
-const VOTER_COUNT: u64 = 5;
 const PAYLOAD_BYTES: usize = 150_000_000;
 const LINK_BYTES_PER_SECOND: f64 = 107e6;
 
 #[derive(Clone, Copy, Debug)]
 struct Scenario {
     member_count: u64,
+    voter_count: u64,
     round_trip_ms: u64,
     client_bytes_per_second: f64,
     /// The addresses of the members whose links are `slow_factor` times slower, in both directions.
@@ -35,6 +36,8 @@ struct Scenario {
     slow_from_ms: u64,
     /// Each goes to another member. The last one is measured.
     upload_count: u64,
+    /// Each upload consists of this many simultaneous ones.
+    concurrency: u64,
 }
 
 struct InlineExecutor;
@@ -122,51 +125,58 @@ async fn open_stores(scenario: Scenario, root: &Path) -> Vec<PayloadStore> {
         let store = PayloadStore::open(runtime, endpoint, root.join(address), config.clone())
             .await
             .unwrap();
-        store.set_members(*id, addresses.clone(), (0..VOTER_COUNT).collect());
+        store.set_members(*id, addresses.clone(), (0..scenario.voter_count).collect());
         stores.extend((!slow_addresses.contains(&address.as_str())).then_some(store));
     }
     stores
 }
 
-/// Uploads a payload to `stores[number]`. Returns the time until all `stores` hold it, over the time of
+/// Uploads payloads to `stores[number]`. Returns the time until all `stores` hold them, over the time of
 /// one transfer, and the copies that the origin has sent.
 async fn measure_upload(scenario: Scenario, stores: &[PayloadStore], number: u64) -> (f64, f64) {
-    let (origin, client_bytes_per_second) =
-        (&stores[number as usize], scenario.client_bytes_per_second);
-    let (started_at, id) = (Instant::now(), PayloadId { term: 1, sequence: number });
+    let Scenario { voter_count, client_bytes_per_second, concurrency, .. } = scenario;
+    let (origin, started_at) = (&stores[number as usize], Instant::now());
     let earlier_bytes = origin.get_usage().sent_bytes;
     let client_duration = Duration::from_secs_f64(PAYLOAD_BYTES as f64 / client_bytes_per_second);
-    let body = futures::stream::iter(1..=1000).then(|count| async move {
-        sleep_until(started_at + client_duration * count / 1000).await;
-        Ok(Bytes::from(vec![7; PAYLOAD_BYTES / SCALE / 1000]))
-    });
-    let upload =
-        origin.stage_upload(body, (PAYLOAD_BYTES / SCALE) as u64, false, None).await.unwrap();
-    let voters = [(0..VOTER_COUNT).collect()];
-    origin.store_on_majority(id, &upload.descriptor, &voters, false).await.unwrap();
+    let ids = Vec::from_iter((0..concurrency).map(|sequence| PayloadId { term: number, sequence }));
+    let uploads = join_all(ids.iter().map(async |id| {
+        let body = futures::stream::iter(1..=1000).then(|count| async move {
+            sleep_until(started_at + client_duration * count / 1000).await;
+            Ok(Bytes::from(vec![7; PAYLOAD_BYTES / SCALE / 1000]))
+        });
+        let expected_bytes = (PAYLOAD_BYTES / SCALE) as u64;
+        let upload = origin.stage_upload(body, expected_bytes, false, None).await.unwrap();
+        let voters = [(0..voter_count).collect()];
+        origin.store_on_majority(*id, &upload.descriptor, &voters, false).await.unwrap();
+        upload
+    }))
+    .await;
     let majority_duration = started_at.elapsed();
-    while !stores.iter().all(|store| store.contains_payload(id)) {
-        assert!(started_at.elapsed() < 100 * client_duration, "a member lacks the payload");
+    while !stores.iter().all(|store| ids.iter().all(|id| store.contains_payload(*id))) {
+        assert!(started_at.elapsed() < 100 * client_duration, "a member lacks a payload");
         sleep(Duration::from_millis(10)).await;
     }
-    let copy_count = (origin.get_usage().sent_bytes - earlier_bytes) as f64
-        / upload.descriptor.size_bytes as f64;
+    let size_bytes: u64 = uploads.iter().map(|upload| upload.descriptor.size_bytes).sum();
+    let copy_count = (origin.get_usage().sent_bytes - earlier_bytes) as f64 / size_bytes as f64;
     println!(
         "{scenario:?}: majority {majority_duration:?}, all {:?}, {copy_count:.2} copies",
         started_at.elapsed()
     );
-    let link_duration = Duration::from_secs_f64(PAYLOAD_BYTES as f64 / LINK_BYTES_PER_SECOND);
-    (started_at.elapsed().div_duration_f64(client_duration.max(link_duration)), copy_count)
+    let link_seconds = (size_bytes * SCALE as u64) as f64 / LINK_BYTES_PER_SECOND;
+    let duration = client_duration.max(Duration::from_secs_f64(link_seconds));
+    (started_at.elapsed().div_duration_f64(duration), copy_count)
 }
 
 const BASE: Scenario = Scenario {
     member_count: 5,
+    voter_count: 5,
     round_trip_ms: 2,
     client_bytes_per_second: 60e6,
     slow_addresses: &[],
     slow_factor: 40,
     slow_from_ms: 0,
     upload_count: 1,
+    concurrency: 1,
 };
 
 async fn assert_max_ratios(scenarios: &[Scenario], max_duration_ratio: f64) {
@@ -212,10 +222,17 @@ async fn upload_at_the_link_rate_uses_every_link_and_passes_slow_relays() {
         Scenario { member_count: 8, ..SATURATED },
         Scenario { member_count: 29, ..SATURATED },
         Scenario { client_bytes_per_second: 400e6, ..SATURATED },
-        Scenario { slow_addresses: &["1"], ..SATURATED },
         Scenario { slow_addresses: &["2", "3"], upload_count: 2, ..SATURATED },
     ];
     assert_max_ratios(&scenarios, 1.5).await;
+    // The first member of the chain is moved in two steps.
+    assert_max_ratios(&[Scenario { slow_addresses: &["1"], ..SATURATED }], 1.8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_origin_sends_one_copy() {
+    let scenario = Scenario { member_count: 11, voter_count: 3, concurrency: 6, ..SATURATED };
+    assert_max_ratios(&[scenario], 1.35).await;
 }
 
 #[tokio::test(start_paused = true)]
