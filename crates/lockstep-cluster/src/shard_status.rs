@@ -73,7 +73,9 @@ pub(crate) fn list_shard_statuses(state: &TaskState) -> Vec<ShardStatus> {
         members: state.list_shard_members(id).map(str::to_owned).collect(),
         is_suspended: state.is_shard_suspended(id),
         index_uids: (state.list_placements())
-            .filter(|(_, placement)| placement.contains(id))
+            .filter(|(uid, placement)| {
+                placement.contains(id) && *uid != lockstep_types::RULES_INDEX_UID
+            })
             .map(|(uid, _)| uid.clone())
             .collect(),
         document_bytes: state.get_shard_bytes(id),

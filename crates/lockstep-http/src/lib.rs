@@ -23,6 +23,7 @@ mod request;
 mod request_boundaries;
 mod response;
 mod routes;
+mod rule_windows;
 mod search_log;
 mod server;
 mod task_object;
@@ -104,6 +105,8 @@ impl Api {
         dispatch::register_forwarded_read_handler(&api);
         changes::register_change_service(&api);
         read::register_sampler(&api);
+        api.cluster_runtime
+            .spawn(rule_windows::advance_rule_time(api.node.clone(), api.engine.clone()));
         webhooks::start_dispatcher(api.clone())?;
         routes::register_services(&api);
         Ok(api)

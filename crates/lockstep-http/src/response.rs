@@ -97,6 +97,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         | ErrorCode::BackupNotFound
         | ErrorCode::BatchNotFound
         | ErrorCode::DocumentNotFound
+        | ErrorCode::DynamicSearchRuleNotFound
         | ErrorCode::IndexNotFound
         | ErrorCode::TaskFileNotFound
         | ErrorCode::TaskNotFound

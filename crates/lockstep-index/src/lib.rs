@@ -21,6 +21,7 @@ mod price_lists;
 mod priority;
 mod publisher;
 mod rank_directory;
+pub mod search_rules;
 mod segment;
 mod settings;
 mod shards;

@@ -29,6 +29,7 @@ fn price_lists_leave_only_the_row_table_on_the_heap_and_have_a_bounded_peak() {
         json!({ "searchableAttributes": ["name"], "filterableAttributes": ["price", "stock"] });
     engine.apply_task(Task::update_settings(settings));
     engine.apply_task(create_price_list(0));
+    engine.commit_checkpoint();
     let initial_bytes = ALLOCATOR.current_usage();
     for revision in 1..=3 {
         let task = create_price_list(revision);
@@ -36,7 +37,10 @@ fn price_lists_leave_only_the_row_table_on_the_heap_and_have_a_bounded_peak() {
         let payload_bytes = task.payload.capacity() + task.payload.len();
         ALLOCATOR.reset_peak_usage();
         assert_eq!(engine.apply_task(task).error, None);
-        let [peak, retained] = [ALLOCATOR.peak_usage() - payload_bytes, ALLOCATOR.current_usage()]
+        let peak_bytes = ALLOCATOR.peak_usage() - payload_bytes;
+        // The task's part of the change log stays on the heap until then.
+        engine.commit_checkpoint();
+        let [peak, retained] = [peak_bytes, ALLOCATOR.current_usage()]
             .map(|bytes| bytes.saturating_sub(initial_bytes) / DOCUMENT_COUNT);
         println!("bytes per row: {peak} at the peak, {retained} retained");
         // A changed row of the row table takes 8 bytes, however often it changes.

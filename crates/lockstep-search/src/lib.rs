@@ -32,6 +32,7 @@ mod read_request;
 mod request;
 mod response_size;
 mod result_cache;
+mod rules;
 mod sample;
 mod search;
 mod text;

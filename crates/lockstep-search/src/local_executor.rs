@@ -60,6 +60,9 @@ impl<'a> Executor<'a> for RequestContext<'a> {
         query: BoundQuery<'a>,
         scope: &QueryScope<'a, '_>,
     ) -> Result<QueryHits<'a>, ApiError> {
+        if let Some(rules) = query.request.rules.as_deref().filter(|it| it.changes_order()) {
+            return crate::rules::rank_with_rules(self, query, scope, rules);
+        }
         execute_query(self, query, scope, |plan| match scope.distinct {
             Some(path) => rank_distinct(plan, path, scope),
             None => plan.rank_documents(scope.hit_range.clone(), scope.facets.is_some()),

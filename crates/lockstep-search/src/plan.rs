@@ -120,7 +120,9 @@ pub(crate) fn plan_query<'a, 'p>(
     let plan = QueryPlan {
         index,
         work: context.work,
-        max_total_hits: index.settings().pagination.max_total_hits,
+        max_total_hits: request
+            .max_counted_hits
+            .unwrap_or(index.settings().pagination.max_total_hits),
         request,
         text: context.get_text(index, request)?,
         request_rows: context.rows.clone(),

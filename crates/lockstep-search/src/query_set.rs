@@ -87,7 +87,8 @@ impl<'a> QuerySet<'a> {
     /// Fails if the index of the query could not be opened, or its elements could not be resolved.
     pub fn get_query(&self, position: usize) -> Result<BoundQuery<'_>, ApiError> {
         let query = self.get_unresolved(position)?;
-        if !may_use_elements(query.index.settings(), query.request) {
+        let hides_documents = query.request.rules.as_ref().is_some_and(|it| it.visible.is_some());
+        if !may_use_elements(query.index.settings(), query.request) && !hides_documents {
             return Ok(query);
         }
         let resolve = || {
@@ -95,7 +96,11 @@ impl<'a> QuerySet<'a> {
                 let work = self.work.get_or_init(WorkContext::default);
                 run_probes(query.index, &query.request.restrictions, &probes, work)
             })?;
-            let resolved = resolve_request(query.index.settings(), query.request, interpretation)?;
+            let mut resolved =
+                resolve_request(query.index.settings(), query.request, interpretation)?;
+            if hides_documents {
+                resolved.get_or_insert_with(|| query.request.clone()).exclude_hidden_documents();
+            }
             Ok(resolved.map(Box::new))
         };
         match self.queries[position].resolved.get_or_init(resolve) {

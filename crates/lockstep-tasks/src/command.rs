@@ -121,6 +121,15 @@ impl TaskOperation {
             Self::CancelTasks(_) => TaskType::TaskCancelation,
             Self::DeleteTasks(_) => TaskType::TaskDeletion,
             Self::SplitShard(_) => TaskType::NetworkTopologyChange,
+            Self::Index(operation)
+                if operation.index_uid() == Some(lockstep_types::RULES_INDEX_UID) =>
+            {
+                if operation.changes_index_list() {
+                    TaskType::DsrClear
+                } else {
+                    TaskType::DsrUpdate
+                }
+            }
             Self::Index(operation) => match operation {
                 IndexOperation::CreateIndex { .. } => TaskType::IndexCreation,
                 IndexOperation::UpdateIndex { .. } => TaskType::IndexUpdate,

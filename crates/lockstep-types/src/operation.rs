@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
 
+/// The index whose settings are the search rules. It is no valid uid, so no client can name it.
+pub const RULES_INDEX_UID: &str = ".meili_dsr";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DocumentFormat {
     Json,

@@ -82,7 +82,8 @@ impl Access {
 
     pub(crate) fn allows_index(&self, index_uid: &str) -> bool {
         let matches = |pattern: &String| matches_index_pattern(pattern, index_uid);
-        self.get_index_scope().is_none_or(|patterns| patterns.iter().any(matches))
+        index_uid != lockstep_types::RULES_INDEX_UID
+            && self.get_index_scope().is_none_or(|patterns| patterns.iter().any(matches))
             && self.search_rules.as_ref().is_none_or(|rules| rules.allows_index(index_uid))
     }
 

@@ -77,6 +77,12 @@ pub(crate) enum Action {
     WebhooksUpdate,
     #[strum(serialize = "webhooks.delete")]
     WebhooksDelete,
+    #[strum(serialize = "dynamicSearchRules.get")]
+    SearchRulesGet,
+    #[strum(serialize = "dynamicSearchRules.update")]
+    SearchRulesUpdate,
+    #[strum(serialize = "dynamicSearchRules.delete")]
+    SearchRulesDelete,
 }
 
 /// Meilisearch actions without a route here. Keys may hold them, so that existing key definitions
@@ -88,10 +94,7 @@ const UNUSED_ACTION_NAMES: &[&str] = &[
     "chats.delete",
     "chatsSettings.get",
     "chatsSettings.update",
-    "dynamicSearchRules.get",
     "dynamicSearchRules.create",
-    "dynamicSearchRules.update",
-    "dynamicSearchRules.delete",
 ];
 
 impl Action {

@@ -148,7 +148,10 @@ impl ReadExecutor for HttpRead<'_> {
         let mut response = result
             .map_or_else(build_error_response, |json| build_response(JSON_CONTENT_TYPE, json));
         // Meilisearch answers 404 only for a missing index that the path names.
-        if response.status() == StatusCode::NOT_FOUND && request.index_uid.is_empty() {
+        if response.status() == StatusCode::NOT_FOUND
+            && request.index_uid.is_empty()
+            && request.resource_id.is_empty()
+        {
             *response.status_mut() = StatusCode::BAD_REQUEST;
         }
         set_stale_header(&mut response, freshness.stale);

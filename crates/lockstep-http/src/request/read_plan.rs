@@ -84,7 +84,11 @@ pub(crate) fn run_on_version<T>(
 /// Applies the access rights, and finishes the read if this node has all its documents.
 pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiResult<ReadStep> {
     context.access.check_price_index(context.version, &context.request.index_uid)?;
-    match execute(context)? {
+    let mut step = execute(context)?;
+    if let ReadStep::ReadDocuments(request, _) = &mut step {
+        request.apply_search_rules(context.version)?;
+    }
+    match step {
         ReadStep::ReadDocuments(request, finish) if request.is_local(context.version) => {
             let (start_time, mut json) =
                 (Instant::now(), Vec::with_capacity(INITIAL_RESPONSE_BYTES));

@@ -11,7 +11,7 @@ use crate::response::{ApiResult, api_error, respond_ok};
 
 pub(super) const EXPERIMENTAL_FEATURES: &str = r#"{
   "metrics": true, "logsRoute": false, "editDocumentsByFunction": false, "containsFilter": true,
-  "dynamicSearchRules": false, "network": true, "getTaskDocumentsRoute": true,
+  "dynamicSearchRules": true, "network": true, "getTaskDocumentsRoute": true,
   "taskQueueCompactionRoute": false, "compositeEmbedders": false, "chatCompletions": false,
   "multimodal": false, "foreignKeys": false, "tasksStreamingRoute": true
 }"#;

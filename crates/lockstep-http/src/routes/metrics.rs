@@ -251,6 +251,9 @@ fn register_index_metrics(registry: &mut Registry, api: &Api) {
     type IndexGauges = Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>>;
     let [documents, bytes, segments]: [IndexGauges; 3] = Default::default();
     for (uid, index) in api.engine.get_version().iter().flat_map(|version| &version.indexes) {
+        if uid == lockstep_types::RULES_INDEX_UID {
+            continue;
+        }
         let (labels, stats) = ([("index", uid.clone())], index.get_stats());
         documents.get_or_create(&labels).set(stats.document_count);
         bytes.get_or_create(&labels).set(stats.index_bytes);

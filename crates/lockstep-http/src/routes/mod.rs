@@ -12,6 +12,7 @@ mod keys;
 mod member_reports;
 mod metrics;
 mod search;
+mod search_rules;
 mod settings;
 mod shards;
 mod stats;
@@ -69,6 +70,7 @@ fn build_route_table() -> Vec<Route> {
     add_task_routes(&mut table);
     add_key_routes(&mut table);
     add_webhook_routes(&mut table);
+    add_rule_routes(&mut table);
     add_cluster_routes(&mut table);
     add_unsupported_routes(&mut table);
     table.0
@@ -278,6 +280,28 @@ fn add_webhook_routes(table: &mut RouteTable) {
 }
 
 #[rustfmt::skip]
+fn add_rule_routes(table: &mut RouteTable) {
+    use search_rules::*;
+    table.add("POST /dynamic-search-rules", SearchRulesGet, Read(parse_list_rules))
+        .with_summary("List search rules")
+        .with_body::<RuleListing>()
+        .with_response::<Page<RuleObject>>();
+    table.add("GET /dynamic-search-rules/{uid}", SearchRulesGet, Read(parse_get_rule))
+        .with_summary("Get a search rule")
+        .with_response::<RuleObject>();
+    table.add("PATCH /dynamic-search-rules/{uid}", SearchRulesUpdate, call!(update_rule))
+        .with_task("Create a search rule, or replace some of its fields")
+        .with_query(&["customMetadata"])
+        .with_json_body::<lockstep_index::search_rules::RulePatch>();
+    table.add("DELETE /dynamic-search-rules/{uid}", SearchRulesDelete, call!(delete_rule))
+        .with_task("Delete a search rule")
+        .with_query(&["customMetadata"]);
+    table.add("DELETE /dynamic-search-rules", SearchRulesDelete, call!(delete_all_rules))
+        .with_task("Delete all search rules")
+        .with_query(&["customMetadata"]);
+}
+
+#[rustfmt::skip]
 fn add_cluster_routes(table: &mut RouteTable) {
     table.add("GET /health", None, call!(cluster::check_health))
         .with_summary("Check that the node can answer searches, even stale or forwarded ones")
@@ -379,6 +403,7 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         .with_json_body::<JsonObject>();
     for (route, action, feature) in [
         ("GET /batches/stream", TasksGet, "batch streams (use `/tasks/stream`)"),
+        ("GET /dynamic-search-rules/{uid}/target", SearchRulesGet, "the pending state of a rule"),
         ("POST /dumps", DumpsCreate, "dumps (use `lockstep backup`)"),
         ("POST /snapshots", SnapshotsCreate, "snapshots (use `lockstep backup`)"),
         ("POST /render-template", ExperimentalGet, "rendering the templates of embedders and chats"),
@@ -397,10 +422,6 @@ fn add_unsupported_routes(table: &mut RouteTable) {
         ("POST /logs/stream", MetricsGet, "log streams"),
         ("DELETE /logs/stream", MetricsGet, "log streams"),
         ("POST /logs/stderr", MetricsGet, "changing the log level (use `--log-level`)"),
-        ("POST /dynamic-search-rules", ExperimentalGet, "dynamic search rules"),
-        ("GET /dynamic-search-rules/{uid}", ExperimentalGet, "dynamic search rules"),
-        ("PATCH /dynamic-search-rules/{uid}", ExperimentalUpdate, "dynamic search rules"),
-        ("DELETE /dynamic-search-rules/{uid}", ExperimentalUpdate, "dynamic search rules"),
         ("GET /indexes/{indexUid}/similar", Search, "vector search"),
         ("POST /indexes/{indexUid}/similar", Search, "vector search"),
         ("POST /indexes/{indexUid}/documents/edit", DocumentsAdd, "editing by function"),

@@ -40,8 +40,6 @@ const UNUSED_TASK_TYPES: &[&str] = &[
     "export",
     "upgradeDatabase",
     "indexCompaction",
-    "dsrUpdate",
-    "dsrClear",
 ];
 
 pub(super) fn parse_page_request(query: &Query) -> ApiResult<PageRequest> {

@@ -71,6 +71,7 @@ pub struct ChangeLog {
 /// Lists the indexes of which `operation` may replace any document without naming it.
 fn list_reset_indexes(operation: &IndexOperation) -> Vec<&str> {
     match operation {
+        _ if operation.index_uid() == Some(lockstep_types::RULES_INDEX_UID) => Vec::new(),
         IndexOperation::UpdateIndex { index_uid, new_index_uid: Some(new_uid), .. }
             if new_uid == index_uid =>
         {

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use croaring::Bitmap;
 use lockstep_types::WorkContext;
 
+use super::documents::ListedDocuments;
 use super::node::{Leaf, Node, Operation};
 use super::range::RangeTest;
 use super::{Condition, Expression};
@@ -29,6 +30,8 @@ pub(super) struct Binder<'a, 'w> {
     work: Option<&'w WorkContext>,
     /// The segment of the scope, if conditions read its effective prices.
     priced_segment: Option<&'a SegmentView>,
+    /// `None` for a table that belongs to no segment.
+    segment: Option<&'a SegmentView>,
 }
 
 impl<'a: 'w, 'w> Binder<'a, 'w> {
@@ -40,6 +43,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             enclosing_table: None,
             work,
             priced_segment,
+            segment: Some(segment),
         }
     }
 
@@ -50,6 +54,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             enclosing_table: None,
             work: None,
             priced_segment: None,
+            segment: None,
         }
     }
 
@@ -103,6 +108,10 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
                     object => operands.extend(object),
                 }
                 Operation::Or(operands)
+            }
+            Expression::Documents(list) => {
+                let segment = self.segment.expect("only the filter of a search lists documents");
+                Operation::Documents(ListedDocuments::new(list, segment))
             }
             Expression::Stored(operands) => {
                 return Self { priced_segment: None, ..self }.bind_expression(&operands[0]);

@@ -126,6 +126,7 @@ impl WorkScale {
                 (literal_count as u64 + 1) * LOOKUP_UNITS + value_count / 4
             }
             Expression::Elements { inner, .. } => value_count / 4 + self.sum_units(inner),
+            Expression::Documents(_) => LOOKUP_UNITS,
             Expression::Not(operand) => count / 64 + self.sum_units(operand),
             Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {
                 operands.iter().map(|operand| self.sum_units(operand)).sum()

@@ -80,6 +80,11 @@ impl Hash for Substrings {
 }
 
 impl Literal {
+    pub fn is_equal_to(&self, other: &Self) -> bool {
+        let are_numbers = self.number.is_some() && !self.is_identifier && !other.is_identifier;
+        self.text == other.text || (are_numbers && self.number == other.number)
+    }
+
     pub fn new(text: &str, is_quoted: bool) -> Self {
         let text = normalize_facet_text(text);
         let number = Number::parse(&text).or_else(|| Number::from_text(&text));

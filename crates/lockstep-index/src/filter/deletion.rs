@@ -56,7 +56,9 @@ impl Filter {
                     );
                     return Err(ApiError::new(ERROR_CODE, message));
                 }
-                Expression::Condition { .. } | Expression::Range { .. } => {}
+                Expression::Condition { .. }
+                | Expression::Range { .. }
+                | Expression::Documents(_) => {}
                 Expression::Not(inner) => pending.push((inner, !is_negated)),
                 Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
                 Expression::And(operands)
@@ -104,7 +106,7 @@ fn list_negated_paths(filter: &Filter) -> Vec<&str> {
     while let Some((expression, is_negated)) = pending.pop() {
         match expression {
             Expression::Condition { path, .. } => paths.extend(is_negated.then_some(&**path)),
-            Expression::Range { .. } => {}
+            Expression::Range { .. } | Expression::Documents(_) => {}
             Expression::Elements { inner, .. } => pending.push((inner, is_negated)),
             Expression::Not(operand) => pending.push((operand, !is_negated)),
             Expression::And(operands) | Expression::Or(operands) | Expression::Stored(operands) => {

@@ -6,6 +6,7 @@ use lockstep_types::ApiError;
 use serde::{Deserialize, Serialize};
 
 use super::Condition;
+use super::documents::DocumentList;
 
 /// Every path is complete, also inside an element condition.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub(super) enum Expression {
         bounds: Box<[String; 2]>,
         condition: Condition,
     },
+    Documents(DocumentList),
     Not(Arc<Expression>),
     And(Vec<Arc<Expression>>),
     Or(Vec<Arc<Expression>>),
@@ -107,7 +109,7 @@ impl Expression {
             operands.iter().filter(|it| it.collect_negative_element_paths(paths)).count()
         };
         match self {
-            Self::Condition { .. } => false,
+            Self::Condition { .. } | Self::Documents(_) => false,
             Self::Range { .. } => true,
             Self::And(operands) | Self::Stored(operands) => {
                 count_matches(operands) == operands.len()
@@ -126,7 +128,7 @@ impl Expression {
     pub fn reads_elements(&self) -> bool {
         match self {
             Self::Elements { .. } | Self::Range { .. } => true,
-            Self::Condition { .. } => false,
+            Self::Condition { .. } | Self::Documents(_) => false,
             Self::Not(operand) => operand.reads_elements(),
             Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
                 operands.iter().any(|operand| operand.reads_elements())
@@ -146,7 +148,7 @@ impl Expression {
     /// Returns a copy in which the result of `map` replaces each direct operand.
     pub fn map_operands(&self, mut map: impl FnMut(&Arc<Self>) -> Arc<Self>) -> Self {
         match self {
-            Self::Condition { .. } | Self::Range { .. } => self.clone(),
+            Self::Condition { .. } | Self::Range { .. } | Self::Documents(_) => self.clone(),
             Self::Elements { path, inner } => {
                 Self::Elements { path: path.clone(), inner: map(inner) }
             }
@@ -188,10 +190,26 @@ impl Expression {
     pub fn has_element_condition(&self) -> bool {
         match self {
             Self::Elements { .. } => true,
-            Self::Condition { .. } | Self::Range { .. } | Self::Not(_) => false,
+            Self::Condition { .. } | Self::Range { .. } | Self::Documents(_) | Self::Not(_) => {
+                false
+            }
             Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
                 operands.iter().any(|operand| operand.has_element_condition())
             }
+        }
+    }
+
+    /// Whether an equality or a list, outside a negation, compares `path` with `value`.
+    pub fn compares_with(&self, path: &str, value: &super::Literal) -> bool {
+        match self {
+            Self::Condition { path: own_path, condition: Condition::In(literals) } => {
+                own_path == path && literals.iter().any(|literal| literal.is_equal_to(value))
+            }
+            Self::Elements { inner, .. } => inner.compares_with(path, value),
+            Self::And(operands) | Self::Or(operands) | Self::Stored(operands) => {
+                operands.iter().any(|operand| operand.compares_with(path, value))
+            }
+            _ => false,
         }
     }
 
@@ -208,6 +226,7 @@ impl Expression {
     ) -> Result<(), ApiError> {
         match self {
             Self::Condition { path, condition } => visit(path, condition),
+            Self::Documents(_) => Ok(()),
             Self::Range { bounds, condition } => {
                 bounds.iter().try_for_each(|path| visit(path, condition))
             }

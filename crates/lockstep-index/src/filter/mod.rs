@@ -6,6 +6,7 @@ mod bind;
 mod budget;
 mod condition;
 mod deletion;
+mod documents;
 mod elements;
 mod evaluate;
 mod expression;
@@ -28,6 +29,8 @@ pub use self::condition::find_equal_number;
 pub(crate) use self::condition::{Condition, Literal};
 pub(crate) use self::deletion::list_missing_paths;
 pub use self::deletion::{check_deletion_filter, evaluate_deletion_filter, parse_deletion_filter};
+use self::documents::DocumentList;
+pub use self::documents::IdSet;
 pub use self::elements::ElementRules;
 pub use self::evaluate::{SegmentFilter, Selection, SplitFilter};
 use self::expression::Expression;
@@ -88,6 +91,31 @@ impl Filter {
     /// Returns the filter that matches what both `self` and `other` match.
     pub fn intersect_with(self, other: Self) -> Self {
         Self(Expression::And(vec![self.0, other.0]).into())
+    }
+
+    /// Returns the filter that matches what any of `filters` matches. There is at least one.
+    pub fn unite_all(filters: impl IntoIterator<Item = Self>) -> Self {
+        let mut operands = Vec::from_iter(filters.into_iter().map(|filter| filter.0));
+        Self(if operands.len() == 1 { operands.remove(0) } else { Expression::Or(operands).into() })
+    }
+
+    pub fn negate(self) -> Self {
+        Self(Expression::Not(self.0).into())
+    }
+
+    /// Matches the documents that have one of `ids` as their `primary_key`.
+    pub fn from_ids(ids: Arc<IdSet>, primary_key: &str) -> Self {
+        let list = DocumentList::Ids { ids, primary_key: primary_key.to_owned() };
+        Self(Expression::Documents(list).into())
+    }
+
+    pub fn from_sequences(sequences: impl IntoIterator<Item = u64>) -> Self {
+        Self(Expression::Documents(DocumentList::Sequences(Vec::from_iter(sequences))).into())
+    }
+
+    /// Whether an equality or a list, outside a negation, compares `path` with `value`.
+    pub(crate) fn compares_with(&self, path: &str, value: &Literal) -> bool {
+        self.0.compares_with(path, value)
     }
 
     /// Returns the `other` of the call of [`Self::intersect_with`] that made this filter.

@@ -9,6 +9,7 @@ use croaring::Bitmap;
 use lockstep_codec::row_kernels::visit_set_bits;
 use lockstep_types::WorkContext;
 
+use super::documents::ListedDocuments;
 use super::range::RangeTest;
 use super::{Condition, Expression};
 use crate::columns::rows::{LaneTest, RowBlock};
@@ -28,6 +29,7 @@ pub(super) enum Operation<'a> {
     /// Its matches differ between searches, so nothing that is cached may depend on them.
     Price(Box<PriceCondition<'a>>),
     Range(Box<RangeTest<'a>>),
+    Documents(ListedDocuments),
     Not(Box<Node<'a>>),
     /// Operands are in ascending order of selectivity. There is at least one.
     And(Vec<Node<'a>>),
@@ -95,6 +97,7 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) => leaf.field.estimate_selectivity(&leaf.codes),
             Operation::Price(condition) => condition.estimate_selectivity(),
             Operation::Range(_) => RangeTest::SELECTIVITY,
+            Operation::Documents(listed) => listed.selectivity,
             Operation::Not(operand) => 1.0 - operand.selectivity,
             Operation::And(operands) => operands.iter().map(|it| it.selectivity).product(),
             Operation::Or(operands) => {
@@ -121,7 +124,7 @@ impl<'a> Node<'a> {
     pub fn has_leaf(&self, predicate: &impl Fn(&Leaf<'a>) -> bool) -> bool {
         match &self.operation {
             Operation::Leaf(leaf) => predicate(leaf),
-            Operation::Price(_) | Operation::Range(_) => false,
+            Operation::Price(_) | Operation::Range(_) | Operation::Documents(_) => false,
             Operation::Not(operand) => operand.has_leaf(predicate),
             Operation::And(operands) | Operation::Or(operands) => {
                 operands.iter().any(|operand| operand.has_leaf(predicate))
@@ -132,7 +135,7 @@ impl<'a> Node<'a> {
     /// Whether the matches depend on the search's price lists.
     pub fn reads_prices(&self) -> bool {
         match &self.operation {
-            Operation::Leaf(_) | Operation::Range(_) => false,
+            Operation::Leaf(_) | Operation::Range(_) | Operation::Documents(_) => false,
             Operation::Price(_) => true,
             Operation::Not(operand) => operand.reads_prices(),
             Operation::And(operands) | Operation::Or(operands) => {
@@ -170,6 +173,7 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) => leaf.field.select_documents(&leaf.codes, universe),
             Operation::Price(condition) => condition.select_documents(universe),
             Operation::Range(test) => filter_bitmap(universe, |batch| test.retain_matches(batch)),
+            Operation::Documents(listed) => listed.ordinals.and(universe),
             Operation::Not(operand) => universe.andnot(&operand.select_documents(universe)),
             Operation::And(operands) => Self::select_conjunction(operands.iter(), universe),
             Operation::Or(operands) => {
@@ -233,6 +237,9 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) => leaf.field.retain_matches(&leaf.codes, ordinals),
             Operation::Price(condition) => condition.retain_matches(ordinals),
             Operation::Range(test) => test.retain_matches(ordinals),
+            Operation::Documents(listed) => {
+                compact_ordinals(ordinals, |it| listed.ordinals.contains(it))
+            }
             Operation::Not(operand) => {
                 retain_complement(ordinals, |batch| operand.retain_matches(batch))
             }
@@ -258,6 +265,7 @@ impl<'a> Node<'a> {
             Operation::Leaf(leaf) => return leaf.retain_rows(block, mask),
             Operation::Price(condition) => return condition.retain_rows(block, mask),
             Operation::Range(test) => return test.retain_rows(block, mask),
+            Operation::Documents(listed) => return listed.retain_rows(block, mask),
             Operation::And(operands) => {
                 return operands.iter().for_each(|it| it.retain_rows(block, mask));
             }

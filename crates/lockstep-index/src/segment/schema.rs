@@ -39,7 +39,7 @@ impl Schema {
     /// rises, after which this release no longer starts.
     pub fn open(section: Arc<Section>, label: IndexLabel) -> io::Result<Arc<Self>> {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&section.bytes)?;
-        fields.retain(|name, _| SETTING_NAMES.contains(&name.as_str()));
+        fields.retain(|name, _| SETTING_NAMES.contains(&name.as_str()) || name == "searchRules");
         Ok(Self::derive(serde_json::from_value(fields.into())?, label, section))
     }
 

@@ -61,6 +61,10 @@ pub struct Settings {
     /// By name, the top-level arrays whose conditions in a filter hold for one element.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub element_attributes: BTreeMap<String, ElementAttribute>,
+    /// Only the index `RULES_INDEX_UID` has them, and no patch sets them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub search_rules: Option<std::sync::Arc<crate::search_rules::RuleSet>>,
 }
 
 impl Default for Settings {
@@ -91,6 +95,7 @@ impl Default for Settings {
             price_list_format: None,
             price_list_index: None,
             element_attributes: BTreeMap::new(),
+            search_rules: None,
         }
     }
 }

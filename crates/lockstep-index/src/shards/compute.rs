@@ -139,7 +139,8 @@ impl ShardBatch<'_> {
                 index_uid, allow_index_creation: true, ..
             }) if is_missing(index_uid) => index_uid,
             Some(IndexOperation::UpdateSettings { index_uid, allow_index_creation: true })
-                if is_missing(index_uid) && is_valid_patch() =>
+                if is_missing(index_uid)
+                    && (index_uid == lockstep_types::RULES_INDEX_UID || is_valid_patch()) =>
             {
                 index_uid
             }

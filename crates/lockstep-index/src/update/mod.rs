@@ -23,7 +23,9 @@ mod write;
 use std::io;
 use std::sync::Arc;
 
-use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, TaskUid, VerifiedPayload};
+use lockstep_types::{
+    IndexOperation, RULES_INDEX_UID, TaskInput, TaskOutcome, TaskUid, VerifiedPayload,
+};
 use serde_json::json;
 
 use self::change::DocumentChange;
@@ -33,6 +35,7 @@ pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
 use crate::changes::ChangedIds;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;
+use crate::search_rules::apply_rule_change;
 use crate::storage::FileStore;
 use crate::task_error::{FailureStep, Rejection, TaskError, add_index_context, split_error};
 use crate::versioning::{clear_versions, restore_versions, select_version_rules};
@@ -60,6 +63,9 @@ pub(crate) fn format_details(
     counts: DocumentCounts,
 ) -> Option<String> {
     let mut details = match operation {
+        _ if operation.index_uid() == Some(RULES_INDEX_UID) => {
+            json!({ "updatedRules": counts.indexed })
+        }
         IndexOperation::WriteDocuments { full_feed: None, .. } => {
             json!({ "indexedDocuments": counts.indexed })
         }
@@ -139,6 +145,18 @@ impl<'a> TaskApplier<'a> {
             ..Default::default()
         };
         match operation {
+            IndexOperation::DeleteIndex { index_uid } if index_uid == RULES_INDEX_UID => {
+                let indexed = self.version.get_search_rules().map_or(0, |it| it.rules.len() as i64);
+                self.version.indexes.remove(index_uid);
+                return Ok(DocumentCounts { indexed, ..Default::default() });
+            }
+            IndexOperation::UpdateSettings { index_uid, .. } if index_uid == RULES_INDEX_UID => {
+                let payload = (*self.get_payload()?.bytes).as_ref();
+                let indexed = self.change_index(index_uid, true, |index| {
+                    Ok(apply_rule_change(index, payload, task.enqueued_at)?)
+                })?;
+                return Ok(DocumentCounts { indexed, ..Default::default() });
+            }
             IndexOperation::CreateIndex { index_uid, primary_key } => {
                 indexes::create_index(self.version, task, index_uid, primary_key.as_deref())?;
             }

@@ -39,6 +39,8 @@ pub(super) struct FederatedHit<'a, 'h> {
     weight: f64,
     pub weighted_score: f64,
     rule_scores: Vec<RuleScore<'a>>,
+    /// The merge returns the pinned hits first.
+    pub pin_position: Option<usize>,
 }
 
 /// Gives each incomplete query its part of `final_hits`, and then `growth` times `count` matches that
@@ -87,7 +89,14 @@ pub(super) fn merge_hits<'a, 'h>(
         result.hits.iter().map(move |hit| {
             let page_hit = PageHit { query, result, hit };
             let (score, rule_scores) = executor.get_scores(page_hit);
-            FederatedHit { page_hit, weight, weighted_score: score * weight, rule_scores }
+            let pin_position = result.ranking.as_ref().and_then(|it| it.get_pin_position(hit));
+            FederatedHit {
+                page_hit,
+                weight,
+                weighted_score: score * weight,
+                rule_scores,
+                pin_position,
+            }
         })
     });
     let (mut seen_documents, mut seen_values, mut removed_groups) =
@@ -150,6 +159,10 @@ pub(super) fn merge_hits<'a, 'h>(
 impl FederatedHit<'_, '_> {
     /// Returns `Less` if `self` comes first.
     fn compare_rank(&self, other: &Self) -> Ordering {
+        if self.pin_position.or(other.pin_position).is_some() {
+            let get_key = |it: &Self| (it.pin_position.is_none(), it.page_hit.query.position);
+            return get_key(self).cmp(&get_key(other));
+        }
         let compare_totals = || other.weighted_score.total_cmp(&self.weighted_score);
         let mut orderings =
             self.rule_scores.iter().zip(&other.rule_scores).map(|scores| match scores {

@@ -44,8 +44,12 @@ pub(crate) fn write_federation<'a>(
     let has_mixed_distinct = check_mixed_distinct(queries, federation, &facets_by_index)?;
     let merges_all_hits = has_mixed_distinct
         || (federation.pagination.is_numbered() && queries.iterate_queries().any(can_share_groups));
-    let merged_count = if merges_all_hits { usize::MAX } else { hit_range.end };
-    let count_hits = |query: BoundQuery<'_>| hit_range.end.min(query.get_max_total_hits());
+    let pin_count = requests.iter().flat_map(|it| &it.request.rules).map(|it| it.pins.len()).sum();
+    let merged_count =
+        if merges_all_hits { usize::MAX } else { hit_range.end.saturating_add(pin_count) };
+    let count_hits = |query: BoundQuery<'_>| {
+        hit_range.end.saturating_add(pin_count).min(query.get_max_total_hits())
+    };
     // The queries are charged at least this much, so a larger sum is refused before any has run.
     let get_units = |it: BoundQuery<'_>| WorkScale::new(it.index).get_ranking_units(count_hits(it));
     WorkContext::default().charge_units(queries.iterate_queries().map(get_units).sum())?;
@@ -86,7 +90,7 @@ pub(crate) fn write_federation<'a>(
         let is_truncated = omits_duplicates
             && !merges_all_hits
             && hit_count < query.get_max_total_hits()
-            && result.hits.len() == hit_count;
+            && result.hits.len() >= hit_count;
         let weight = weight.unwrap_or(1.0);
         results.push(RankedQuery {
             query,
@@ -114,7 +118,12 @@ pub(crate) fn write_federation<'a>(
         rerank_queries(executor, &mut results, federation, &final_hits, (merged_count, growth))?;
         merged = merge_hits(executor, &results, federation, merged_count)?;
     }
-    let MergedHits { hits, removed_groups, .. } = merged;
+    let MergedHits { mut hits, removed_groups, .. } = merged;
+    if pin_count > 0 {
+        let pins = hits.extract_if(.., |hit| hit.pin_position.is_some());
+        let pins = pins.filter_map(|hit| Some((hit.pin_position?, hit))).collect();
+        crate::rules::insert_pins(&mut hits, pins);
+    }
     let has_all_hits =
         merges_all_hits || (hits.len() < merged_count && !executor.has_placeholders());
     let count_index_hits = |RankedQuery { query, result, .. }: &RankedQuery<'_>| {

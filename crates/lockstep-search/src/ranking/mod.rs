@@ -24,6 +24,7 @@ pub use score::rules::PageRequest;
 pub use score::scores::RuleScore;
 use score::scores::ScoreModel;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 pub use text_search::{TextRequest, TextSearch};
 
 use crate::query::Query;
@@ -50,22 +51,68 @@ pub struct Ranking<'a> {
     pub total_hits: usize,
     /// Part of the query was ignored because it exceeds the work budget.
     pub degraded: bool,
+    /// What search rules have done to hits, by sequence.
+    pub(crate) effects: std::collections::BTreeMap<u64, RuleEffect>,
     scores: ScoreModel<'a>,
 }
 
+pub(crate) enum RuleEffect {
+    Pin {
+        position: usize,
+        rule_uid: std::sync::Arc<str>,
+    },
+    /// `weight` is the product of those in `actions`, which have the uid of their rule.
+    Scale {
+        weight: f64,
+        actions: Vec<(std::sync::Arc<str>, f64)>,
+    },
+}
+
 impl<'a> Ranking<'a> {
-    /// The `_rankingScore` of `hit`, from 0 to 1.
+    /// The `_rankingScore` of `hit`, from 0 to 1 before the weights of search rules.
     pub fn get_score(&self, hit: &RankedHit<'_>) -> f64 {
-        self.scores.get_score(hit.cost)
+        match self.effects.get(&hit.sequence) {
+            None => self.scores.get_score(hit.cost),
+            Some(RuleEffect::Pin { .. }) => 1.0,
+            Some(RuleEffect::Scale { weight, .. }) => self.scores.get_score(hit.cost) * weight,
+        }
+    }
+
+    /// The position at which a search rule has pinned `hit`.
+    pub fn get_pin_position(&self, hit: &RankedHit<'_>) -> Option<usize> {
+        match self.effects.get(&hit.sequence)? {
+            RuleEffect::Pin { position, .. } => Some(*position),
+            RuleEffect::Scale { .. } => None,
+        }
     }
 
     /// The values by which `hit` compares with the hits of other searches, in order of precedence.
     pub fn get_rule_scores(&self, hit: &RankedHit<'a>) -> Vec<RuleScore<'a>> {
-        self.scores.get_rule_scores(hit)
+        let mut scores = self.scores.get_rule_scores(hit);
+        if let Some(RuleEffect::Scale { weight, .. }) = self.effects.get(&hit.sequence) {
+            for score in &mut scores {
+                if let RuleScore::Relevance(score) = score {
+                    *score *= weight;
+                }
+            }
+        }
+        scores
     }
 
     pub fn render_score_details(&self, hit: &RankedHit<'_>) -> serde_json::Value {
-        self.scores.render_details(hit)
+        let mut details = self.scores.render_details(hit);
+        match self.effects.get(&hit.sequence) {
+            None => {}
+            Some(RuleEffect::Pin { position, rule_uid }) => {
+                details = json!({"pin": {"order": 0, "position": position, "ruleUid": rule_uid}})
+            }
+            Some(RuleEffect::Scale { weight, actions }) => {
+                let actions = actions.iter().map(|(uid, it)| json!({"ruleUid": uid, "weight": it}));
+                details["scale"] =
+                    json!({"actions": Vec::from_iter(actions), "totalWeight": weight})
+            }
+        }
+        details
     }
 
     pub fn get_query(&self) -> &Query {

@@ -216,6 +216,7 @@ impl<'a> TextSearch<'a> {
             hits,
             total_hits: total_hits.min(page.max_total_hits),
             degraded: self.list.matches.query.is_degraded,
+            effects: Default::default(),
             scores,
         })
     }

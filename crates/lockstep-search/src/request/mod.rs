@@ -6,6 +6,7 @@ mod facet_search;
 mod multi_search;
 mod price_lists;
 mod restrictions;
+mod rules;
 mod search;
 mod values;
 
@@ -18,6 +19,7 @@ pub(crate) use multi_search::Federation;
 pub use multi_search::{IndexQuery, MAX_QUERY_COUNT, MultiSearchRequest};
 pub use price_lists::{PriceAccess, PriceLists};
 pub use restrictions::{ExcludedAttributes, Restrictions};
+pub(crate) use rules::{Pin, QueryRules, Scale};
 pub use search::SearchRequest;
 pub(crate) use search::{HitOptions, MatchingStrategy, Pagination};
 use serde::{Deserialize, Serialize};

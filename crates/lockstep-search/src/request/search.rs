@@ -11,6 +11,7 @@ use lockstep_types::ApiError;
 use lockstep_types::ErrorCode::*;
 use serde::{Deserialize, Serialize};
 
+use super::rules::{Arena, QueryRules};
 use super::values::{SortCriterion, check_names, parse_filter, parse_sort};
 use super::{DEFAULT_LIMIT, ExcludedAttributes, FacetRanges, Freshness, PriceLists, Restrictions};
 
@@ -49,6 +50,13 @@ pub struct SearchRequest {
     /// If a condition has replaced words of `query`, the whole `q` and that condition.
     pub(crate) interpreted: Option<(String, String)>,
     pub(crate) hit_options: HitOptions,
+    pub(crate) rules: Option<Box<QueryRules>>,
+    /// The plain requests as which one with `rules` runs.
+    #[serde(skip)]
+    pub(crate) derived: Arena<Self>,
+    /// Lowers `maxTotalHits` for a derived request, whose total is not used.
+    #[serde(skip)]
+    pub(crate) max_counted_hits: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +132,12 @@ impl SearchRequest {
             true => self.filter.as_ref().map(Filter::get_second_operand),
             false => self.filter.clone().filter(|_| self.restrictions.filter.is_none()),
         }
+    }
+
+    /// Adds the condition of the hiding rules to the filter, whose elements must be resolved.
+    pub(crate) fn exclude_hidden_documents(&mut self) {
+        let visible = self.rules.as_mut().and_then(|rules| rules.visible.take());
+        self.filter = self.filter.take().into_iter().chain(visible).reduce(Filter::intersect_with);
     }
 
     /// Whether the answer may depend on a price index.

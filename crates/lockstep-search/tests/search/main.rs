@@ -29,6 +29,7 @@ mod result_cache;
 mod result_properties;
 mod samples;
 mod score_thresholds;
+mod search_rules;
 mod sharded;
 mod text_cases;
 mod text_model;

@@ -31,6 +31,10 @@ pub enum TaskType {
     TaskDeletion,
     /// The split of a shard. SDKs know this name from Meilisearch.
     NetworkTopologyChange,
+    /// A change of a search rule, or a boundary of its time window.
+    DsrUpdate,
+    /// The deletion of all search rules.
+    DsrClear,
 }
 
 #[derive(

@@ -30,6 +30,7 @@ mod price_lists;
 mod price_rows;
 mod reads;
 mod result_cache;
+mod search_rules;
 mod support;
 mod task_stream;
 mod tasks;

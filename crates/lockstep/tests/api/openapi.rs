@@ -200,6 +200,9 @@ async fn schemas_match_requests_and_responses() -> Result<()> {
     let uuid = uuid.as_str().context("no `uuid`")?;
     client.call_route("PATCH /webhooks/{uuid}", uuid, json!({"headers": {"x-shop": null}})).await?;
     client.call_route("GET /webhooks/{uuid}", uuid, Value::Null).await?;
+    let rule = json!({"actions": {"pin": [{"id": "1", "position": 0}]}});
+    client.call_route("PATCH /dynamic-search-rules/{uid}", "1", rule).await?;
+    client.call_route("POST /dynamic-search-rules", "", json!({})).await?;
     client.call_route("GET /tasks?showApiKeyUid=true", "", Value::Null).await?;
     let response = client.send_request("GET /tasks/{taskUid}", "999", Value::Null).await?;
     assert_error(&response, 404, "task_not_found");

@@ -112,7 +112,7 @@ async fn unsupported_features_are_refused_by_name() -> Result<()> {
         "/indexes/parts/search?personalizeUserContext=mechanic",
         "/indexes/parts/search?useNetwork=true",
         "/chats/shop/settings",
-        "/dynamic-search-rules/sale",
+        "/dynamic-search-rules/sale/target",
     ] {
         assert_error(&client.get(path).await?, 400, "feature_not_supported");
     }

@@ -1,0 +1,112 @@
+//! Finds the actions that apply to each query of a request.
+
+use itertools::Itertools;
+use lockstep_index::filter::{ElementRules, Filter, IdSet};
+use lockstep_index::search_rules::{ActiveScale, RuleSet};
+use lockstep_index::{IndexView, Version};
+use lockstep_types::{ApiError, ErrorCode};
+
+use crate::request::{Pin, QueryRules, Scale};
+use crate::{ReadRequest, SearchRequest};
+
+/// Beyond these, the actions of the lowest precedence are left out. Hiding has no limit.
+const MAX_PIN_COUNT: usize = 100;
+const MAX_SCALE_COUNT: usize = 10;
+
+const ERROR_CODE: ErrorCode = ErrorCode::InvalidSearchFilter;
+
+/// Returns `None` if `scale` selects no document of `index`.
+fn build_filter(scale: &ActiveScale, index: &IndexView, primary_key: &str) -> Option<Filter> {
+    let mut filter = scale.filter.clone();
+    if let Some(own) = &filter {
+        let rules = ElementRules::new(index.settings(), ERROR_CODE);
+        if rules.affects_filter(own) {
+            filter = rules.resolve_filters(None, &[Some(own)]).ok()?;
+        }
+        filter.as_ref()?.validate(index.settings(), ERROR_CODE).ok()?;
+    }
+    // A negated element condition selects no elements for facets and sorting.
+    let filter =
+        filter.map(|it| if it.has_element_condition() { it.negate().negate() } else { it });
+    let ids = scale.ids.clone().map(|ids| Filter::from_ids(ids, primary_key));
+    ids.into_iter().chain(filter).reduce(Filter::intersect_with)
+}
+
+fn select_actions(
+    rules: &RuleSet,
+    (index_uid, index): (&str, &IndexView),
+    request: &SearchRequest,
+) -> Option<QueryRules> {
+    let rules = rules.find_rules(&request.query, request.filter.as_ref());
+    let primary_key = index.primary_key().filter(|_| !rules.is_empty())?;
+    let is_for_index = |uid: &Option<String>| uid.as_ref().is_none_or(|uid| uid == index_uid);
+    let pins = rules.iter().flat_map(|rule| {
+        rule.pins.iter().filter(|pin| is_for_index(&pin.index_uid)).map(|pin| Pin {
+            id: pin.id.clone(),
+            position: pin.position as usize,
+            rule_uid: rule.uid.clone(),
+        })
+    });
+    let pins = Vec::from_iter(pins.unique_by(|pin| pin.id.clone()).take(MAX_PIN_COUNT));
+    let (mut scales, mut hidden) = (Vec::new(), Vec::new());
+    for (rule, scale) in rules.iter().flat_map(|it| it.scales.iter().map(move |scale| (it, scale)))
+    {
+        let ActiveScale { weight, max_hits, .. } = *scale;
+        if !is_for_index(&scale.index_uid) || (weight > 0.0 && scales.len() == MAX_SCALE_COUNT) {
+            continue;
+        }
+        let Some(filter) = build_filter(scale, index, primary_key) else { continue };
+        if weight == 0.0 {
+            hidden.push(filter);
+        } else if request.restrictions.excluded.check_filter(&filter, ERROR_CODE).is_ok() {
+            scales.push(Scale { weight, filter, max_hits, rule_uid: rule.uid.clone() });
+        }
+    }
+    let visible = (!hidden.is_empty()).then(|| {
+        let pinned_ids = (!pins.is_empty()).then(|| IdSet::new(pins.iter().map(|pin| &pin.id)));
+        let pinned = pinned_ids.map(|ids| Filter::from_ids(ids, primary_key));
+        Filter::unite_all([Filter::unite_all(hidden).negate()].into_iter().chain(pinned))
+    });
+    let rules = QueryRules { pins, scales, visible, is_federated: false };
+    Some(rules).filter(|rules| rules.changes_order() || rules.visible.is_some())
+}
+
+impl ReadRequest {
+    /// Adds the actions of the search rules of `version`. Call it once, after the restrictions.
+    pub fn apply_search_rules(&mut self, version: &Version) -> Result<(), ApiError> {
+        let Some(rule_set) = version.get_search_rules() else { return Ok(()) };
+        let is_federated = matches!(self, Self::MultiSearch(request) if request.is_federated());
+        let merges_shards = is_federated && self.list_shards(version).len() > 1;
+        let apply_rules = |index_uid: &str, request: &mut SearchRequest, has_hits: bool| {
+            let Some(index) = version.indexes.get(index_uid) else { return Ok(()) };
+            let Some(mut rules) = select_actions(rule_set, (index_uid, index), request) else {
+                return Ok(());
+            };
+            rules.is_federated = is_federated;
+            rules.scales.retain(|_| has_hits);
+            let is_partitioned = index.get_placement().is_some_and(|it| it.list_shards().len() > 1);
+            let uids = rules.pins.iter().map(|it| &it.rule_uid);
+            if let Some(uid) = uids.chain(rules.scales.iter().map(|it| &it.rule_uid)).next()
+                && (is_partitioned || merges_shards)
+            {
+                let message = format!(
+                    "Search rule `{uid}` pins or weights documents of index `{index_uid}`, and this \
+                     search merges the hits of several shards. Only hiding is supported there; give \
+                     the action the `indexUid` of another index, or deactivate the rule."
+                );
+                return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
+            }
+            request.rules = Some(Box::new(rules));
+            Ok(())
+        };
+        match self {
+            Self::Search { index_uid, request } => apply_rules(index_uid, request, true),
+            Self::FacetSearch { index_uid, request } => {
+                apply_rules(index_uid, &mut request.search, false)
+            }
+            Self::MultiSearch(request) => (request.queries.iter_mut())
+                .try_for_each(|query| apply_rules(&query.index_uid, &mut query.request, true)),
+            Self::Fetch { .. } | Self::Document { .. } => Ok(()),
+        }
+    }
+}
