@@ -116,7 +116,10 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             Expression::Stored(operands) => {
                 return Self { priced_segment: None, ..self }.bind_expression(&operands[0]);
             }
-            Expression::Not(operand) => Operation::Not(Box::new(self.bind_expression(operand))),
+            Expression::Not(operand) => match &**operand {
+                Expression::Not(operand) => return self.bind_expression(operand),
+                _ => Operation::Not(Box::new(self.bind_expression(operand))),
+            },
             Expression::And(operands) => self
                 .bind_interval_pair(operands)
                 .unwrap_or_else(|| Operation::from_conjunction(bind_all(operands))),

@@ -129,6 +129,15 @@ impl<'a> ElementRules<'a> {
         Ok(Some(Filter(expression)))
     }
 
+    /// Like [`Self::resolve_filters`], but `condition` may hold for any element that the tenant sees.
+    pub fn resolve_separately(
+        self,
+        tenant: Option<&Filter>,
+        condition: Option<Filter>,
+    ) -> Result<Option<Filter>, ApiError> {
+        self.resolve_filters(tenant, &[condition.map(|it| Filter(negate_twice(it.0))).as_ref()])
+    }
+
     /// Refuses the filter of a deletion if the declared arrays change its matches. A deletion's filter
     /// also applies to later writes, so its meaning must not depend on a setting.
     pub(super) fn check_deletion_filter(self, filter: &Filter) -> Result<(), ApiError> {
@@ -299,8 +308,7 @@ impl<'a> ElementRules<'a> {
         if has_braces && !top_level.contains_key(array) {
             return Ok(condition);
         }
-        // A negated condition selects no elements.
-        Ok(Expression::Not(Expression::Not(condition).into()).into())
+        Ok(negate_twice(condition))
     }
 }
 
@@ -310,6 +318,11 @@ fn join_all(operands: Operands) -> Arc<Expression> {
         Ok([operand]) => operand,
         Err(operands) => Expression::And(operands).into(),
     }
+}
+
+/// The result has the same matches, but selects no elements and joins no other condition.
+fn negate_twice(expression: Arc<Expression>) -> Arc<Expression> {
+    Expression::Not(Expression::Not(expression).into()).into()
 }
 
 fn require_element(array: &str, inner: Arc<Expression>) -> Arc<Expression> {

@@ -116,20 +116,11 @@ impl Prober<'_> {
         self.tenant_fields.iter().map(String::as_str).chain([path]).collect()
     }
 
-    /// Returns the tenant's filter, and `condition` on the visible elements of the array of `path`.
-    /// After an error nothing matches, and resolving the request fails.
-    fn restrict_filter(
-        &self,
-        path: &str,
-        condition: Option<Filter>,
-    ) -> Result<Option<Filter>, ApiError> {
+    /// Returns the intersection of the tenant's filter and `condition` on the visible elements. After
+    /// an error nothing matches, and resolving the request fails.
+    fn restrict_filter(&self, condition: Option<Filter>) -> Result<Option<Filter>, ApiError> {
         let rules = create_rules(self.index.settings(), self.restrictions);
-        let tenant = self.restrictions.filter.as_ref();
-        if self.restrictions.hides_elements(path) {
-            return rules.resolve_filters(tenant, &[condition.as_ref()]);
-        }
-        let tenant = rules.resolve_filters(tenant, &[])?;
-        Ok(tenant.into_iter().chain(condition).reduce(Filter::intersect_with))
+        rules.resolve_separately(self.restrictions.filter.as_ref(), condition)
     }
 
     fn create_cache<'p>(
@@ -148,10 +139,8 @@ impl Prober<'_> {
         question: impl std::hash::Hash,
         create_filter: impl FnOnce() -> Result<Option<Filter>, ApiError>,
     ) -> bool {
-        let (fields, filter) = (
-            self.list_read_fields(path),
-            LazyCell::new(|| self.restrict_filter(path, create_filter()?)),
-        );
+        let (fields, filter) =
+            (self.list_read_fields(path), LazyCell::new(|| self.restrict_filter(create_filter()?)));
         let cache = self.create_cache(question, &fields);
         self.index.segments().iter().any(|segment| {
             let has_match = |it: &Filter| !it.bind_segment(segment).evaluate_prefix(1).is_empty();
@@ -169,7 +158,7 @@ impl Prober<'_> {
         let (cache, mut totals) = (self.create_cache(probe, &fields), [0; 2]);
         let filters = LazyCell::new(|| {
             let filters = [Ok(None), create_filter()];
-            filters.map(|it| it.and_then(|filter| self.restrict_filter(path, filter)))
+            filters.map(|it| it.and_then(|filter| self.restrict_filter(filter)))
         });
         for segment in self.index.segments() {
             let counts = cache.count_segment(segment, |universe| {
@@ -202,7 +191,6 @@ impl Prober<'_> {
     fn has_part_number(&self, query: &str) -> Result<bool, ApiError> {
         let text = QueryText::parse(query, QueryOptions::from_index(self.index));
         let Some(query) = text.build_part_number_query() else { return Ok(false) };
-        let rules = create_rules(self.index.settings(), self.restrictions);
         for segment in self.index.segments() {
             let pattern = &query.alternatives[0].pattern;
             let mut documents = self.find_pattern(segment, pattern, |role| role.is_part_number);
@@ -210,7 +198,7 @@ impl Prober<'_> {
             if documents.is_empty() {
                 continue;
             }
-            let tenant = rules.resolve_filters(self.restrictions.filter.as_ref(), &[])?;
+            let tenant = self.restrict_filter(None)?;
             if tenant
                 .is_none_or(|it| !it.bind_segment(segment).select_documents(&documents).is_empty())
             {

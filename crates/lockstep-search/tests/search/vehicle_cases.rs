@@ -282,6 +282,14 @@ fn a_query_does_not_show_the_vehicles_of_another_tenant() {
 }
 
 #[test]
+fn a_query_can_name_any_visible_element() {
+    let filter = "fits.{model = Civic} AND fits.{model = Focus}";
+    let token = create_restrictions(Some(filter), &[], &["fits"]);
+    let response = run_restricted(&create_catalog(), &token, json!({"q": "2015 focus"})).unwrap();
+    assert_eq!(response["appliedFilter"], r#"fits.{model = "Focus" AND year = 2015}"#);
+}
+
+#[test]
 fn vehicles_combine_with_price_lists() {
     let mut engine = create_catalog();
     // Price lists need whole indexes.
