@@ -32,6 +32,9 @@ fn generate_element(random: &mut Random, year_count: u64) -> Value {
         "yearTo": first + random.sample_below(8) - 1,
         "note": format!("note {}", random.choose_item(&MODELS)),
     });
+    if random.sample_percent(10) {
+        element["engine"] = json!({"yearFrom": 1990, "yearTo": 1991});
+    }
     element.as_object_mut().unwrap().retain(|_, _| !random.sample_percent(4));
     if random.sample_percent(10) {
         let bounds = [json!(null), json!(""), json!("2016"), json!(2014.5), json!("n/a")];
@@ -46,7 +49,8 @@ fn generate_fits(random: &mut Random, year_count: u64) -> Value {
         0 => Value::Null,
         1 => generate_element(random, year_count),
         2 => json!([7, {}, [generate_element(random, year_count)]]),
-        3 => (0..30).map(|_| generate_element(random, year_count)).collect(),
+        3 => json!(vec![generate_element(random, year_count); 2]),
+        4 => (0..30).map(|_| generate_element(random, year_count)).collect(),
         _ => (0..random.sample_below(5)).map(|_| generate_element(random, year_count)).collect(),
     }
 }

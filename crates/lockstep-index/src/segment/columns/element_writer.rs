@@ -1,26 +1,20 @@
 //! Removes the elements that a filter does not select from the JSON of a document.
 //!
-//! The columns tell which distinct elements of a document are selected, but not their positions. An
-//! element of the JSON is selected if it has the key of one of them. In a long array, only the elements
-//! that contain a string of a selected one get a key.
+//! The columns tell which distinct elements of a document are selected, but not their positions. Quick
+//! tests of the JSON leave candidates that include them all, so if there are as many distinct ones,
+//! those are the selected elements. Otherwise a candidate is selected if it has the key of one.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use memchr::memmem;
-use smallvec::SmallVec;
 
-use super::layout::FIRST_VALUE_CODE;
+use super::element_tests::TestedField;
 use super::write::visit_element_keys;
 use super::{Column, ColumnKind, ElementSelection};
 use crate::filter::Filter;
-use crate::{Flattener, IndexView, RawField, is_path_within, iterate_members};
+use crate::{Flattener, IndexView, RawField, is_path_within, iterate_members, strip_parent_path};
 
-/// All elements of a shorter array get a key.
-const MIN_SEARCHED_ARRAY_BYTES: usize = 256;
-/// An array is searched for at most this many strings.
-const MAX_NEEDLE_COUNT: usize = 8;
-/// The strings come from one of the first this many paths of the filter.
-const MAX_NEEDLE_PATH_COUNT: usize = 8;
+/// The tests read the first this many paths of the filter.
+const MAX_TESTED_PATH_COUNT: usize = 8;
 
 /// Writes the hits of one search.
 pub struct ElementWriter<'a> {
@@ -31,11 +25,9 @@ pub struct ElementWriter<'a> {
     paths: Vec<String>,
     /// By the index of the segment.
     selections: HashMap<usize, ElementSelection<'a>>,
-    /// By [`Column::bytes`] of a column of elements, those of `paths` in its table, the largest first.
-    value_columns: HashMap<*const u8, Vec<Column<'a>>>,
+    /// By [`Column::bytes`] of a column of elements, those of `paths` in its table, the most strings first.
+    fields: HashMap<*const u8, Vec<TestedField<'a>>>,
     flattener: Flattener,
-    /// A document with only the candidates.
-    candidates: String,
 }
 
 impl<'a> ElementWriter<'a> {
@@ -43,12 +35,12 @@ impl<'a> ElementWriter<'a> {
     pub fn new(index: &'a IndexView, array: &'a str, filter: &'a Filter) -> Self {
         let mut paths = Vec::<String>::new();
         let _ = filter.visit_paths(|path, _| {
-            let is_new = paths.len() < MAX_NEEDLE_PATH_COUNT && paths.iter().all(|it| it != path);
+            let is_new = paths.len() < MAX_TESTED_PATH_COUNT && paths.iter().all(|it| it != path);
             paths.extend((is_new && is_path_within(path, array)).then(|| path.to_owned()));
             Ok(())
         });
-        let (selections, value_columns, flattener, candidates) = Default::default();
-        Self { index, array, filter, paths, selections, value_columns, flattener, candidates }
+        let (selections, fields, flattener) = Default::default();
+        Self { index, array, filter, paths, selections, fields, flattener }
     }
 
     /// Appends `document`, which is at `ordinal` of a segment, without the elements that are not selected.
@@ -103,71 +95,39 @@ impl<'a> ElementWriter<'a> {
         field: RawField,
         output: &mut String,
     ) {
-        let is_long = field.value.len() >= MIN_SEARCHED_ARRAY_BYTES;
-        let needles = is_long.then(|| self.find_needles(column, codes)).flatten();
-        let candidates = &mut self.candidates;
-        candidates.clear();
-        candidates.extend(["{\"", field.key, "\":"]);
-        match needles {
-            Some(needles) => push_candidates(field.value, &needles, candidates),
-            None => candidates.push_str(field.value),
-        }
-        candidates.push('}');
-        let content_start = output.len();
-        // Codes ascend with their keys.
-        let keys = SmallVec::<[_; 8]>::from_iter(codes.iter().map(|&it| column.get_normalized(it)));
-        visit_element_keys(
-            (&mut self.flattener, self.index.settings()),
-            candidates,
-            |json, key| {
-                if keys.binary_search(&key).is_ok() {
-                    output.extend((output.len() > content_start).then_some(','));
-                    output.push_str(json);
-                }
-            },
-        );
-    }
-
-    /// Returns few texts of which the JSON of each element in `codes` contains one.
-    fn find_needles(&mut self, elements: &Column<'a>, codes: &[u32]) -> Option<Vec<&'a str>> {
-        let columns = self.value_columns.entry(elements.bytes.as_ptr()).or_insert_with(|| {
-            let table = elements.get_element_table();
-            let columns =
-                self.paths.iter().filter_map(|it| table.find_column(ColumnKind::Values, it));
-            columns.sorted_by_key(|it| std::cmp::Reverse(it.get_string_codes().len())).collect()
+        let fields = self.fields.entry(column.bytes.as_ptr()).or_insert_with(|| {
+            let open_field = |path: &String| {
+                let values = column.get_element_table().find_column(ColumnKind::Values, path)?;
+                Some(TestedField::new(values, strip_parent_path(path, self.array)?))
+            };
+            let fields = self.paths.iter().filter_map(open_field);
+            fields
+                .sorted_by_key(|it| std::cmp::Reverse(it.column.get_string_codes().len()))
+                .collect()
         });
-        columns.iter().find_map(|column| {
-            let mut needles = Vec::new();
-            for &element in codes {
-                let mut values = column.open_forward().iterate_codes(element);
-                let needle = column.get_value(values.find(|&it| it >= FIRST_VALUE_CODE)?).original;
-                if needles.contains(&needle) {
-                    continue;
-                }
-                // Canonical JSON escapes no other ASCII character.
-                let is_plain = |byte| matches!(byte, b' '..=b'~') && !b"\"\\".contains(&byte);
-                let is_usable = !needle.is_empty() && needle.bytes().all(is_plain);
-                (is_usable && needles.len() < MAX_NEEDLE_COUNT).then(|| needles.push(needle))?;
-            }
-            Some(needles)
-        })
-    }
-}
-
-/// Appends an array of the members of `array` that contain one of `needles`.
-fn push_candidates(array: &str, needles: &[&str], output: &mut String) {
-    let offsets = needles.iter().map(|needle| memmem::find_iter(array.as_bytes(), needle));
-    let (mut offsets, mut end) = (offsets.kmerge().peekable(), 0);
-    output.push('[');
-    for member in iterate_members(array) {
-        end += 1 + member.len();
-        match offsets.peek() {
-            None => break,
-            Some(&offset) if offset >= end => continue,
-            Some(_) => while offsets.next_if(|&offset| offset < end).is_some() {},
+        let tests = Vec::from_iter(fields.iter().filter_map(|field| field.create_test(codes)));
+        let candidates = Vec::from_iter(
+            iterate_members(field.value)
+                .filter(|json| tests.iter().all(|test| test.accepts_element(json.as_bytes()))),
+        );
+        let content_start = output.len();
+        let mut push_element = |json: &str| {
+            output.extend((output.len() > content_start).then_some(','));
+            output.push_str(json);
+        };
+        let has_only_selected = candidates.iter().all(|json| json.starts_with("{\""))
+            && (candidates.len() == codes.len()
+                || HashSet::from_iter(&candidates).len() == codes.len());
+        if has_only_selected {
+            return candidates.into_iter().for_each(push_element);
         }
-        output.extend((!output.ends_with('[')).then_some(','));
-        output.push_str(member);
+        let document = ["{\"", field.key, "\":[", &candidates.join(","), "]}"].concat();
+        // Codes ascend with their keys.
+        let keys = Vec::from_iter(codes.iter().map(|&code| column.get_normalized(code)));
+        visit_element_keys((&mut self.flattener, self.index.settings()), &document, |json, key| {
+            if keys.binary_search(&key).is_ok() {
+                push_element(json);
+            }
+        });
     }
-    output.push(']');
 }

@@ -10,8 +10,9 @@ use super::batches::{create_bitset, visit_batches};
 use super::layout::FIRST_VALUE_CODE;
 use super::*;
 
-/// Reading the elements of one document costs about as much as this many postings.
-const POSTINGS_PER_DOCUMENT: usize = 24;
+/// Reading one document, and each of its elements, costs about as much as this many postings.
+const POSTINGS_PER_DOCUMENT: usize = 18;
+const POSTINGS_PER_ELEMENT: usize = 2;
 /// The counts of a condition with fewer postings are not cached.
 const MIN_CACHED_POSTING_COUNT: usize = 1024;
 
@@ -218,8 +219,11 @@ pub(super) trait ElementCounter {
         allowed: &CodeSet,
         documents: &Bitmap,
     ) -> Vec<(u32, u32)> {
+        let mean_length = elements.count_postings(0..elements.get_code_count())
+            / elements.layout().forward.get_row_count().max(1);
+        let document_cost = POSTINGS_PER_DOCUMENT + POSTINGS_PER_ELEMENT * mean_length;
         let prefers_postings = |documents: &Bitmap| {
-            allowed.posting_count < documents.cardinality() as usize * POSTINGS_PER_DOCUMENT
+            allowed.posting_count < documents.cardinality() as usize * document_cost
         };
         if !prefers_postings(documents) {
             return self.count_by_document(documents);

@@ -21,6 +21,7 @@ mod column_cache;
 mod count;
 mod coverage;
 mod document_counts;
+mod element_tests;
 mod element_writer;
 mod elements;
 mod facet_counts;
