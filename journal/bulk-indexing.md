@@ -143,3 +143,58 @@ None of the following was built, so their numbers are estimates.
 | Divide the preparation among three replicas | Each saves two thirds of the 12 core-seconds that build sections, and receives about 160 MB. At the measured 107 MB/s for 2.5 cores, that takes 1.5 s and 3.7 core-seconds, beside sending as much. An idle cluster would be slower, a busy one gains up to a quarter, and a replica's bad section reaches the others with a valid digest |
 | Compress with AVX-512 gathers | About 1.3 core-seconds on processors with fast gathers, and a loss on the others. Both paths need one new hash function |
 | Leave compression to the merge | 2 core-seconds, but a feed into a large index is not merged, and would stay uncompressed |
+
+## A second pass over the preparation
+
+The profile of a server that replaced 600,000 of 2.4 million documents, on 4 cores of a busy Xeon, had 16.8 core-seconds of
+preparation, 1.4 of upload and validation, and 12.4 of merge. On that machine a read that missed the level 2 cache took 190-230 ns, or
+15 ns among independent ones, and other virtual machines took a quarter of the time.
+
+The gains are from `measure_feeds --documents 600000 --profile part-numbers --steps new-text`, in profiling builds that ran at the same
+time on two cores each. A change's own gain is the time of its source files in one profile, for one task.
+
+| Change | Before; after, core-seconds |
+| --- | --- |
+| Encode the columns from the builders of all chunks, instead of encoding each chunk and merging those. Short numbers are indexes into a bitset, and need no hash table | 2.3; 0.9 |
+| Compress in 32 lanes that start at arbitrary offsets, with a 32-bit hash that the compiler vectorizes | 2.5; 1.9. Alone on one core, 6.3 µs a document before and 3.9-4.3 after |
+| Reuse the codes of the replaced document outside its changed part | 16.1; 15.6 for the whole task, in one run, which is within the noise |
+| Runs of words skip the rules for pairs, codes skip the canonical form, and chunks reuse their buffers | 3.7; 3.1 |
+| A radix sort of the terms, and prefetching in the loops after it | 2.3; 2.2, or no gain |
+| A replacement with the same keys counts no fields | 0.4; 0.25 |
+| **The whole task without the third row** | **21.7; 17.1** |
+
+The text and column files have the same hashes as before. Document files are 0.02% larger. Ten tasks on two schemas gave the same state
+digests and field counts on 7761dc8, f1e084fe and this build. [main-job.md](main-job.md#after-the-cheaper-feed) has the times on an idle machine.
+
+**Wrong guesses:**
+
+- That gather instructions would make compression four times as fast. An AVX2 version was no faster than the scalar one: a gather of
+  8 entries from the level 2 cache took about 80 cycles, and they did not overlap. Scalar loads between vectorized loops were faster.
+- That the faster parser made it pointless to reuse a patched document's codes. Without that, a fold of 600,000 documents took 3.9-4.7
+  core-seconds instead of 3.2-3.7. With the new form of it, 2.6.
+- That a stable radix sort needed no test. `swap_remove` had moved the last key to the front, which reordered the occurrences of one term
+  among millions. Only the comparison of the files' hashes showed it, and a test now does.
+
+### What stands in the way
+
+The profile is flat again, and the task is about twice its floor of 6.5 core-seconds on the idle machine.
+
+| Phase | Share of the preparation | What would remain to do |
+| --- | --- | --- |
+| Tokens, keys and records | 23% | Find the words of 64 bytes at once |
+| Grouping of terms | 16% | Sort the mostly distinct codes without interning them, which is four random reads for each |
+| Validation, flattening twice, lookup and digest | 14% | One pass for all sections |
+| Encoding of postings, tries and covers | 9% | |
+| Compression, and decompression of the replaced documents | 9% | |
+| Columns | 8% | |
+| Copies, the kernel and the rest | 21% | |
+
+Each entry of the last column is estimated at 2-4% of the preparation. At a given visibility, 10% of the preparation is worth 3% of
+the search rate. None of the following was built, and their numbers are estimates from the shares above.
+
+| Option | Estimate |
+| --- | --- |
+| Validate only during the upload | 3%. Every other replica would have to know which records are canonical, so the payload would need an index |
+| Leave the compression of replaced documents to the merge | 7%, for up to 9% more space until then |
+| Prepare during the upload | Nothing at the passing rate, where both are bound by the same share. On an idle node at most the upload, which takes 0.4-0.5 s of 2.1-2.3. Between hosts it would hide 2.3-2.8 s of 6, so there it is the largest remaining gain |
+| Divide the sections among five replicas | They have 294 MB, as much as the payload. Each replica would still parse, resolve and tokenize, so it saves at most 40% of its time, and sends and receives 235 MB, which takes about 1 s at the [measured 222-326 MB/s](where-the-time-goes.md). One node gains nothing, and a replica's bad section would reach the others with a valid digest |

@@ -84,16 +84,32 @@ with a p99 of 6 ms just below it.
 The share is 1/5, because a feed must not become visible later than on 7761dc8, and 1/8 took up to 15.6 s. That choice rests on
 one run and on the roofline, by which it costs searches 9%. A feed of 4 s at the passing rate would need 47% of this node.
 
-## An open gap
+### From 1/5 to 1/4
+
+With the [cheaper feed](bulk-indexing.md#a-second-pass-over-the-preparation) and a share of 1/5, the feed was still visible
+[0.9-1.4 s later](main-job.md#after-the-cheaper-feed) than on 7761dc8: after 6.9-8.1 s. The share is now 1/4. By the roofline that
+takes 5.5-6.5 s and costs searches 6%, and on 4 or 8 cores it is a whole number of cores, which need no time slices. **This choice is
+calculated, and was not timed by itself.** 2/9 would cost 3%, and only equal 7761dc8 if the release profile speeds up the feed.
+
+## Slow searches
 
 The executor adds a worker for each search that has run for 2-4 ms, and those share the CPUs with a job's threads. Beside 8 clients
-with searches of 5-10 ms on one core, a feed got about 1/9 of it, and merges at nice 10 got 0.2 s in 47. Charging a job its CPU time
-instead of the time that it holds a core would restore the share. That was not built: on an overloaded host it would give a job one of
-two cores for good.
+with searches of 5-10 ms on one core, a feed got about 1/9 of it, and merges at nice 10 got 0.2 s in 47.
+
+| Option | Verdict |
+| --- | --- |
+| Charge a job its CPU time instead of the time for which it holds a core | Not built: on an overloaded host it would give a job one of two cores for good |
+| Fewer spare workers beside a job | Not built: with all of them in slow searches, no thread would read requests or health checks |
+| Scale the holders by the number of threads | 14% under the share on 2 cores, in the simulation. The last request thread stays active even if the job holds every core |
+| **Charge a job its part of the runnable threads, and allow it more holders** | Within 5% of the share in the simulation, on 1, 2 and 8 cores with up to 16 slow searches |
+
+A job has one thread for each core, so it never gets more than the kernel gives those: a fifth of one core beside four searches. The
+same rule gives a job its whole share of a single core, where the last request thread used to take half of it. The evidence is the
+simulation and a test of the executor. The feed beside real slow searches was not timed again.
 
 ## Merges at normal priority
 
 Merge threads kept their nice value at first. Beside 8 clients whose searches took over 4 ms, each with a spare worker, the
 thread of small merges ran for 0.2 s and waited 47 s in the kernel's run queue. After 40 small feeds on a loaded machine, an
 index had 39-42 segments on 2 cores, and 24 at normal priority. On 1 core it had 40 against 42, because a share
-still counts the time for which a job holds a core, and not its CPU time.
+then counted the time for which a job held a core.

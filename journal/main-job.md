@@ -271,3 +271,34 @@ The three largest remaining costs:
 
 `lockstep-bench run` sends the same searches in each invocation. With the result cache on and no updates, the third invocation
 cost 213 µs a search instead of 326-329, so repeated runs need `--result-cache-bytes 0` or updates between them.
+
+## After the cheaper feed
+
+7761dc8 and the first version of 6a303c73 ran alternately on an otherwise idle 32-core AMD EPYC, under the driver of 7761dc8, with the
+command above and `--seed 92417`. Both are release builds without profile-guided optimization. The newer one has the
+[cheaper preparation](bulk-indexing.md#a-second-pass-over-the-preparation), the first AVX2 kernels, its result cache, and a share of
+1/5. After each run, a step of 10 searches/s per core timed the feed on the idle node.
+
+| Three runs | 7761dc8 | 6a303c73 |
+| --- | --- | --- |
+| Searches/s per core at p99 20 ms | 1,818, 1,987, 2,221 | 2,100, 2,684, 2,800 |
+| Peak without updates | 2,903, 2,775, 2,832 | 3,355, 3,269, 3,729 |
+| Their ratio | 0.63, 0.72, 0.78 | 0.63, 0.82, 0.75 |
+| 300 MB visible at that rate, s | 6.0, 7.1, 6.6 | 6.9, 8.1, 8.0 |
+| Small tasks visible, p99, s | 4.1, 4.4, 2.4 | 5.1, 6.7, 4.5 |
+| 300 MB visible on the idle node, s | 3.8, 3.1, 2.9 | 2.3, 2.1, 2.3 |
+| Loading, s | 109.0 | 96.5 |
+| Wrong answers | 0, **1**, 0 | 0, 0, 0 |
+| Time that the virtual CPUs waited for the host, s | 20, 1, 1 | 25, 1, 3 |
+
+The medians differ by 1.35, of which the peak explains 1.18. The feed was still later in each pair, so the share
+[rose to 1/4](core-scheduler.md#from-15-to-14). The wrong answer of 7761dc8 was a hit with the code `15985-I0V-000` for `IV000000`.
+
+**The targets of 90% of the peak, 1.5 s idle, 4 s at the passing rate and 2 s for a price change are missed.** With its upload, the feed
+took 8 s on 1.6 cores, or 13 core-seconds. Then 4 s need 40% of the node, and 90% of the peak allows no less than 16 s. Both together
+need a feed of 3.2 core-seconds, half of its floor.
+
+**Why a step fails.** Just above the passing rate, searches need more than the cores that the feed leaves, for as long as it runs. An
+excess of 2% for 8 s is 3,500 searches, and the queue refuses what it cannot hold, so failed searches imply no stall. The 3,079
+failures at 2,811 per core fit that. **One kind of failure does not, and is unexplained:** the first step of the second run refused 1,448
+searches at 2,452 per core, and the same process later passed 2,686 without a failure. The first run's first step was similar.

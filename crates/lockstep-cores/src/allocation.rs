@@ -35,7 +35,7 @@ impl JobClass {
     pub fn get_share(self) -> f64 {
         match self {
             Self::Deferrable => 1.0 / 32.0,
-            Self::Awaited => 1.0 / 5.0,
+            Self::Awaited => 1.0 / 4.0,
             Self::Blocking => 1.0 / 2.0,
         }
     }
@@ -319,12 +319,15 @@ mod tests {
         share
     }
 
-    /// By default a node runs two searches for each core, and at least four.
+    /// By default a node runs two searches for each core, and at least four. A job gets at most
+    /// what the kernel gives to all of its threads.
     #[test]
     fn a_job_keeps_its_share_beside_slow_searches() {
         for (core_count, stalled_count) in [(1, 1), (1, 3), (2, 4), (2, 6), (8, 3), (8, 16)] {
             for class in [Deferrable, Awaited] {
-                let ratio = measure_cpu_share(core_count, class, stalled_count) / class.get_share();
+                let max_share = core_count as f64 / (core_count + 1 + stalled_count) as f64;
+                let ratio = measure_cpu_share(core_count, class, stalled_count)
+                    / class.get_share().min(max_share);
                 let case = format!("{stalled_count} searches on {core_count} cores, {class:?}");
                 assert!((0.95..1.05).contains(&ratio), "{ratio} of the share beside {case}");
             }
@@ -355,7 +358,7 @@ mod tests {
         allocation.advance_time(start + Duration::from_secs(1));
         allocation.set_class(0, Awaited);
         (0..10).for_each(|thread| allocation.add_thread(thread, 0));
-        for (class, expected_count) in [(Awaited, 2), (Blocking, 5)] {
+        for (class, expected_count) in [(Awaited, 3), (Blocking, 5)] {
             allocation.set_class(0, class);
             allocation.grant_cores(|_| ());
             assert_eq!(allocation.count_running_threads(), expected_count, "{class:?}");

@@ -143,7 +143,11 @@ fn a_job_beside_saturating_searches_progresses_within_the_cpu_quota() {
     let search_count = search_count.load(Relaxed);
     let (cpu_time, elapsed) = (WORK_UNIT * (search_count + JOB_UNIT_COUNT), start_time.elapsed());
     assert!(cpu_time < elapsed * CORE_COUNT * 11 / 10, "{cpu_time:?} of CPU time in {elapsed:?}");
-    assert!(search_count > 2 * JOB_UNIT_COUNT, "only {search_count} searches ran beside the job");
+    let expected_count = f64::from(JOB_UNIT_COUNT) * (1.0 / JobClass::Awaited.get_share() - 1.0);
+    assert!(
+        f64::from(search_count) > expected_count / 2.0,
+        "only {search_count} searches ran beside the job"
+    );
 }
 
 /// The kernel divides the cores equally among the runnable threads, and a spare worker joins those
