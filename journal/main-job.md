@@ -302,3 +302,7 @@ need a feed of 3.2 core-seconds, half of its floor.
 excess of 2% for 8 s is 3,500 searches, and the queue refuses what it cannot hold, so failed searches imply no stall. The 3,079
 failures at 2,811 per core fit that. **One kind of failure does not, and is unexplained:** the first step of the second run refused 1,448
 searches at 2,452 per core, and the same process later passed 2,686 without a failure. The first run's first step was similar.
+One attempt on a busy machine, with 6 million documents on 4 cores, had a p99 of 24 ms in the first step after a restart and 12 ms in
+the second, without failures. Only the first had two costs that the core scheduler does not see: 1.1 core-seconds of
+[growing the heap in advance](heap.md#growing-the-heap-in-advance), and the kernel's compaction of memory within a search thread. Neither
+is shown to be the cause on the idle machine.
