@@ -163,7 +163,8 @@ time on two cores each. A change's own gain is the time of its source files in o
 | A replacement with the same keys counts no fields | 0.4; 0.25 |
 | **The whole task without the third row** | **21.7; 17.1** |
 
-The text and column files have the same hashes as before. Document files are 0.02% larger. Ten tasks on two schemas gave the same state
+The text and column files have the same hashes as before. Document files are 0.02% larger. The builders raise the peak heap of a
+task from 400-520 MiB to 410-640, on two to four threads. Ten tasks on two schemas gave the same state
 digests and field counts on 7761dc8, f1e084fe and this build. [main-job.md](main-job.md#after-the-cheaper-feed) has the times on an idle machine.
 
 **Wrong guesses:**
