@@ -36,6 +36,7 @@ mod repair;
 mod replica;
 mod shard_decisions;
 mod shard_layout;
+mod shard_reads;
 mod small_writes;
 mod staleness;
 mod stores;

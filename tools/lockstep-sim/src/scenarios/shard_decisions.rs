@@ -38,7 +38,7 @@ macro_rules! run_sharded_scenario {
 }
 
 impl Simulation {
-    fn add_shards(&mut self, shards: Range<ShardId>) {
+    pub(super) fn add_shards(&mut self, shards: Range<ShardId>) {
         for shard in shards.clone() {
             (0..3).for_each(|_| self.add_shard_member(shard));
         }

@@ -1,0 +1,133 @@
+//! Reads that host 0 fans out to two shards, whose members are queues with one server each.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lockstep_cluster::Node;
+use lockstep_cluster::read::{
+    Decline, LocalOutcome, ReadExecutor, ReadGate, ReadOptions, ReadVersion, ShardCalls,
+    ShardFailure, VersionCheck,
+};
+use lockstep_types::{AppliedPosition, ErrorCode};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::*;
+
+const SHARD_HOSTS: [[usize; 3]; 2] = [[3, 4, 5], [6, 7, 8]];
+
+struct FanOut {
+    node: Arc<Node>,
+    position: AppliedPosition,
+}
+
+impl ReadExecutor for FanOut {
+    type Response = Result<(), ErrorCode>;
+
+    fn is_backlogged(&self) -> bool {
+        false
+    }
+
+    async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<Self::Response> {
+        let VersionCheck::Accepted(freshness) = gate.check_version(Some(self.position)) else {
+            panic!("the receiver has no lease")
+        };
+        let version = ReadVersion { position: self.position, freshness, allows_stale: false };
+        let requests = vec![(1, Bytes::new()), (2, Bytes::new())];
+        let calls = ShardCalls { version, tenant: 0, is_admitted: false, requests };
+        LocalOutcome::Answered(match self.node.replica().reads.call_shards(gate, calls) {
+            Ok(replies) => replies.await.map(drop).map_err(|failure| match failure {
+                ShardFailure::Refused(error) => error.code,
+                ShardFailure::Behind(_) => panic!("no task is running"),
+            }),
+            Err(error) => Err(error.code),
+        })
+    }
+
+    fn encode_request(&self) -> Bytes {
+        unreachable!("the receiver has a lease")
+    }
+
+    fn decode_response(_: Bytes) -> Option<Self::Response> {
+        None
+    }
+}
+
+#[derive(Debug, Default)]
+struct Report {
+    answered_count: usize,
+    refused_count: usize,
+    max_latency: Duration,
+    /// By shard, from 1.
+    executed_counts: [usize; 2],
+}
+
+/// Starts a read every 2 ms for 4 s. A call takes `service_millis` of its shard.
+fn run_reads(simulation: &mut Simulation, service_millis: [u64; 2]) -> Report {
+    const READ_COUNT: usize = 2000;
+    let report = Arc::new(Mutex::new(Report::default()));
+    for (shard, hosts) in SHARD_HOSTS.into_iter().enumerate() {
+        for host in hosts {
+            let (server, report) = (Arc::new(Semaphore::new(1)), report.clone());
+            simulation.get_node(host).replica().reads.set_read_handler(Arc::new(
+                move |_, terms| {
+                    let (server, report) = (server.clone(), report.clone());
+                    let max_wait = terms.get_shard_terms().unwrap().max_queue_duration;
+                    let execution = async move {
+                        let permit = timeout(max_wait.unwrap_or(LEASE_DURATION), server.acquire());
+                        let _permit = permit.await.or(Err(Decline::Overloaded))?;
+                        sleep(Duration::from_millis(service_millis[shard])).await;
+                        report.lock().executed_counts[shard] += 1;
+                        Ok(Bytes::new())
+                    };
+                    execution.boxed()
+                },
+            ));
+        }
+    }
+    let position = simulation.get_process(0).engine.get_version().unwrap().position.unwrap();
+    for number in 0..READ_COUNT {
+        let report = report.clone();
+        simulation.hosts[0].spawn_operation(move |node| async move {
+            sleep(Duration::from_millis(2 * number as u64)).await;
+            let (started_at, read) = (Instant::now(), &mut FanOut { node: node.clone(), position });
+            let result = node.replica().reads.serve_read(read, ReadOptions::default()).await;
+            let report = &mut *report.lock();
+            report.max_latency = report.max_latency.max(started_at.elapsed());
+            match result.unwrap() {
+                Ok(()) => report.answered_count += 1,
+                Err(ErrorCode::TooManySearchRequests) => report.refused_count += 1,
+                Err(code) => panic!("{code:?}"),
+            }
+        });
+    }
+    simulation.wait_until(|_| {
+        let report = report.lock();
+        report.answered_count + report.refused_count == READ_COUNT
+    });
+    std::mem::take(&mut report.lock())
+}
+
+#[test]
+fn fan_out_outlasts_a_silent_member_and_sheds_the_excess_of_one_shard() {
+    run_cluster(3, |simulation, _, _| {
+        simulation.add_shards(1..3);
+        simulation.run_for_millis(1000);
+        let links = [(0, SHARD_HOSTS[1][0]), (SHARD_HOSTS[1][0], 0)];
+        simulation.router.lock().blocked_links.extend(links);
+        let report = run_reads(simulation, [1, 1]);
+        println!("{report:?}");
+        assert!(report.refused_count == 0 && report.max_latency.as_millis() < 200, "{report:?}");
+
+        // The two other members can answer at most 800 of the 2,000 reads.
+        let report = run_reads(simulation, [1, 10]);
+        println!("{report:?}");
+        assert!(report.answered_count > 600 && report.max_latency.as_millis() < 400, "{report:?}");
+        assert!(report.executed_counts[0] < report.answered_count * 5 / 4, "{report:?}");
+
+        simulation.router.lock().blocked_links.clear();
+        assert_eq!(run_reads(simulation, [1, 1]).refused_count, 0);
+    });
+}
