@@ -60,3 +60,16 @@ The machine's load raises the fixed cost of a request, so an idle machine will s
 - Narrowing by the bounds of the factors seemed enough for ranges. With factors far apart, much of a catalog is undecided, and testing
   each of those rows is the largest cost. Coarse net prices and a tighter loop only took a category page from 6.4 to 4.9 ms.
 - That page still misses the target. A plain price range reads cached counts, and an effective one tests a row for each document.
+
+## Partitioned catalogs
+
+A partition needs the net rows of its own documents, and all factor rows.
+
+| Option | Result |
+| --- | --- |
+| Partition the rows by `documentId` | Not built. An update by a row's id could move it between shards, and factor rows belong to all |
+| Send a list to the partitions with the search, and cache it there | Not built. Most of 3,000 lists are cold, so many searches would carry 500 KB, after a further round |
+| **Keep the whole price index in each of the catalog's shards** | Chosen. Each applies a task as to a whole index, and only the first reports it. A search does not change |
+
+The price is that each shard indexes every row, and stores 5.3 GB for 100 million. The price model's small catalogs run on partitions
+too, and the oracle of writes replicates 15% of its new indexes. Searches with lists were not timed on partitions.
