@@ -304,26 +304,18 @@ async fn full_journal_falls_back_to_files_until_a_slot_is_free() {
 async fn retained_payloads_that_fill_a_slot_get_no_files() {
     let cluster = Cluster::start_with_journal(1, 8).await;
     let member = &cluster.members[0];
-    let mut uploads = Vec::new();
-    for size_bytes in 1..=20 {
-        let upload = cluster.members[0].store.stage_upload(
-            futures::stream::iter([Ok(generate_content(size_bytes).into())]),
-            size_bytes as u64,
-            false,
-            None,
-        );
-        uploads.push((create_id(size_bytes), upload.await.unwrap()));
-    }
-    let group = Vec::from_iter(uploads.iter().map(|(id, upload)| (*id, &upload.descriptor)));
+    let body = futures::stream::iter([Ok(generate_content(4).into())]);
+    let upload = &member.store.stage_upload(body, 4, false, None).await.unwrap();
+    let group = Vec::from_iter((1..=1100).map(|number| (create_id(number), &upload.descriptor)));
     member.store.store_group_on_majority(&group, &[[0].into()]).await.unwrap();
-    let (id, upload) = (create_id(100), &uploads[0].1);
+    let id = create_id(2000);
     // Payloads move in the order of their arrival.
     let later = cluster.store_upload(id, upload).await.unwrap();
     wait_until(|| member.get_path(later).exists()).await;
-    for (id, upload) in group {
-        assert!(member.store.contains_payload(id));
-        assert!(!member.get_path(upload.build_reference(id)).exists(), "{id} has a file");
-    }
+    assert!(group.iter().all(|(id, _)| member.store.contains_payload(*id)));
+    let files = group.iter().filter(|(id, it)| member.get_path(it.build_reference(*id)).exists());
+    // The last slot of an fsync may have few records.
+    assert!(files.count() < 70);
 }
 
 #[tokio::test]

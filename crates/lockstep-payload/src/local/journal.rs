@@ -32,6 +32,8 @@ const SLOT_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = blake3::OUT_LEN + 8 + 8 + 4;
 /// Freeing a slot with this many records would take twice as many fsyncs, so it stays while it can.
 const MIN_DENSE_RECORD_COUNT: usize = 8;
+/// Fewer records in all move to files within seconds.
+const MIN_KEPT_RECORD_COUNT: usize = 1024;
 
 pub(crate) struct Journal {
     path: PathBuf,
@@ -229,10 +231,11 @@ impl Journal {
         (slots.records.len() as u64, slots.record_bytes)
     }
 
-    /// Whether `id` has a densely used slot, and a quarter of the slots are left for new records.
+    /// Whether `id` is one of many records, has a densely used slot, and a quarter of the slots are left for new records.
     pub fn can_keep_record(&self, id: PayloadId) -> bool {
         let slots = self.slots.lock();
         slots.is_synced
+            && slots.records.len() >= MIN_KEPT_RECORD_COUNT
             && slots.record_counts.len() < slots.max_count / 4 * 3
             && (slots.records.get(&id))
                 .is_some_and(|(index, _)| slots.record_counts[index] >= MIN_DENSE_RECORD_COUNT)
