@@ -2,7 +2,8 @@
 //!
 //! The policy sees *groups*, not segments. The segments of one task form a group, and a planned
 //! merge unites groups at once. The live count and garbage weight of a group depend only on the
-//! task sequence, so plans are independent of merge timing, batching and preparation.
+//! task sequence, so plans are independent of merge timing and preparation. Small tasks that a batch
+//! applies together share one planning step, and all replicas have the same batches.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

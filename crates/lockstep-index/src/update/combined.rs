@@ -25,6 +25,9 @@ use crate::segment::{SegmentBuilder, hash_document_id};
 use crate::storage::FileStore;
 use crate::task_error::split_error;
 
+/// A task takes microseconds, and each further thread costs a wakeup and then spins.
+const TASKS_PER_THREAD: usize = 32;
+
 /// The counts of an applied task, and the ids that it has changed.
 pub(super) type TaskEffects = (DocumentCounts, ChangedIds);
 
@@ -38,6 +41,15 @@ struct ParsedTask<'a> {
 
 /// The indexes of some tasks, ascending, each with some of its rows.
 type Round = Vec<(usize, Vec<u32>)>;
+
+fn map_tasks<Item: Sync, Output: Send, Error: Send>(
+    items: &[Item],
+    map: impl Fn(&Item) -> Result<Output, Error> + Send + Sync,
+) -> Result<Vec<Output>, Error> {
+    let map_chunk = |chunk: &[Item]| chunk.iter().map(&map).collect::<Result<Vec<_>, _>>();
+    let chunks = map_in_parallel(items.chunks(TASKS_PER_THREAD).collect(), map_chunk)?;
+    Ok(chunks.into_iter().flatten().collect())
+}
 
 fn parse_task<'a>(
     input: &'a TaskInput,
@@ -102,15 +114,14 @@ pub(super) fn apply_combined_tasks(
     if index.primary_key().is_none() || index.settings().version_attribute.is_some() {
         return Ok(None);
     }
-    let Ok(tasks) = map_in_parallel(inputs.to_vec(), |input| {
-        Ok::<_, Infallible>(parse_task(input, index, rules))
-    });
+    let Ok(tasks) =
+        map_tasks(inputs, |&input| Ok::<_, Infallible>(parse_task(input, index, rules)));
     let tasks = tasks.into_iter().map_while(|task| task);
     let mut tasks =
         Vec::from_iter(tasks.take_while(|task| task.change.begin_change(index).is_ok()));
     for (round_index, mut round) in plan_rounds(&tasks).into_iter().enumerate() {
         round.retain(|(task_index, _)| *task_index < tasks.len());
-        let resolutions = map_in_parallel(round.iter().collect(), |(task_index, rows)| {
+        let resolutions = map_tasks(&round, |(task_index, rows)| {
             resolve_patches((files, index), &tasks[*task_index], rows)
         })?;
         let mut patches = Resolution::new(index);
