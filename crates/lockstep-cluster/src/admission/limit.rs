@@ -3,8 +3,11 @@
 //! A rate shows the capacity only while writes queue, so there is no limit until they do. It is then
 //! the number of writes that finish in the drain time (Little's law). Only finished writes change
 //! the limit, and only a growing queue sets one, so neither a stall nor its backlog does.
+//!
+//! Writes finish in groups, and a sudden burst makes the next group late. So while there is no limit and
+//! a write is overdue, the node holds no more writes than it has recently finished in a second.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,13 +18,17 @@ const DRAIN_TIME: Duration = Duration::from_millis(300);
 const IDLE_LATENCY_FACTOR: u32 = 2;
 /// Fewer pending writes are no queue, however slow each of them is.
 const MIN_LIMIT: usize = 32;
+/// An election is shorter, so steady writes stay below the number that finish in this time.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(1);
+const MIN_STALL_LIMIT: usize = 128;
 
 /// Identifies a pending write.
 #[derive(Debug)]
 pub(super) struct Ticket {
     index_uid: String,
     admitted_at: Instant,
-    /// `WriteLimit::finished_count` at that time.
+    /// The counts of `WriteLimit` at that time.
+    admitted_count: usize,
     finished_count: usize,
 }
 
@@ -49,9 +56,16 @@ impl Window {
 
 pub(super) struct WriteLimit {
     limit: Option<usize>,
-    pending_count: usize,
+    /// The admission time of each pending write, by its ticket's `admitted_count`.
+    pending_times: BTreeMap<usize, Instant>,
+    /// The stall limit ignores the tickets up to this `admitted_count`.
+    excused_count: usize,
+    /// The start of the last period of `MAX_STALL_DURATION` in which a write finished, and the finished
+    /// writes of that period and of the one before.
+    recent_finishes: (Instant, [usize; 2]),
     /// Has no entry with 0.
     pending_counts_by_index: HashMap<String, usize>,
+    admitted_count: usize,
     finished_count: usize,
     idle_latency: Option<Duration>,
     window: Window,
@@ -61,8 +75,11 @@ impl WriteLimit {
     pub fn new(now: Instant) -> Self {
         Self {
             limit: None,
-            pending_count: 0,
+            pending_times: BTreeMap::new(),
+            excused_count: 0,
+            recent_finishes: (now, [0; 2]),
             pending_counts_by_index: HashMap::new(),
+            admitted_count: 0,
             finished_count: 0,
             idle_latency: None,
             window: Window::new(now),
@@ -74,12 +91,28 @@ impl WriteLimit {
     }
 
     pub fn count_pending_writes(&self) -> usize {
-        self.pending_count
+        self.pending_times.len()
+    }
+
+    /// Returns the limit that applies because a write is overdue, if it is reached.
+    pub fn find_stall_limit(&self, now: Instant) -> Option<usize> {
+        let [last_count, earlier_count] = self.recent_finishes.1;
+        let limit = MIN_STALL_LIMIT.max(last_count).max(earlier_count);
+        let (number, admitted_at) = self.pending_times.range(self.excused_count + 1..).next()?;
+        let max_count = self.pending_times.len().min(self.admitted_count - number + 1);
+        (max_count >= limit && now - *admitted_at > self.get_drain_time()).then_some(limit)
+    }
+
+    /// Records that the pending writes wait for another cause than load.
+    pub fn excuse_pending_writes(&mut self) {
+        self.excused_count = self.admitted_count;
     }
 
     /// Whether the node is at its limit, and `index_uid` has an equal share of it or more.
-    pub fn check_excess(&mut self, index_uid: &str) -> bool {
-        let Some(limit) = self.limit.filter(|limit| self.pending_count >= *limit) else {
+    pub fn check_excess(&mut self, index_uid: &str, stall_limit: Option<usize>) -> bool {
+        let Some(limit) =
+            self.limit.or(stall_limit).filter(|limit| self.pending_times.len() >= *limit)
+        else {
             return false;
         };
         let own_count = self.pending_counts_by_index.get(index_uid).copied().unwrap_or(0);
@@ -90,18 +123,20 @@ impl WriteLimit {
     }
 
     pub fn add_write(&mut self, index_uid: &str, now: Instant) -> Ticket {
-        if self.pending_count == 0 && now - self.window.started_at > 2 * self.get_drain_time() {
+        if self.pending_times.is_empty() && now - self.window.started_at > 2 * self.get_drain_time()
+        {
             (self.limit, self.window) = (None, Window::new(now));
         }
-        self.pending_count += 1;
         self.window.admitted_count += 1;
         *self.pending_counts_by_index.entry(index_uid.to_owned()).or_default() += 1;
-        let finished_count = self.finished_count;
-        Ticket { index_uid: index_uid.to_owned(), admitted_at: now, finished_count }
+        self.admitted_count += 1;
+        self.pending_times.insert(self.admitted_count, now);
+        let Self { admitted_count, finished_count, .. } = *self;
+        Ticket { index_uid: index_uid.to_owned(), admitted_at: now, admitted_count, finished_count }
     }
 
     pub fn remove_write(&mut self, ticket: &Ticket) {
-        self.pending_count -= 1;
+        self.pending_times.remove(&ticket.admitted_count);
         let count = self.pending_counts_by_index.get_mut(&ticket.index_uid).expect("it is pending");
         *count -= 1;
         if *count == 0 {
@@ -121,10 +156,18 @@ impl WriteLimit {
             self.idle_latency = Some(self.idle_latency.map_or(latency, |min| min.min(latency)));
         }
         let drain_time = self.get_drain_time();
-        // A write that few others preceded was slow by itself, or waited for a feed.
+        // A write that few others preceded was slow by itself, or waited for a feed. If a queue has formed
+        // behind it, waiting for more evidence would admit seconds of backlog on a slow cluster.
         let preceding_count = self.finished_count - ticket.finished_count;
-        let is_delayed = latency > drain_time / 4 && preceding_count >= MIN_LIMIT / 2;
+        let has_queue = self.admitted_count - ticket.admitted_count >= MIN_LIMIT;
+        let min_preceding_count = if has_queue { 2 } else { MIN_LIMIT / 2 };
+        let is_delayed = latency > drain_time / 4 && preceding_count >= min_preceding_count;
         self.finished_count += 1;
+        let (period_start, counts) = &mut self.recent_finishes;
+        if now - *period_start >= MAX_STALL_DURATION {
+            (*period_start, *counts) = (now, [0, counts[0]]);
+        }
+        counts[0] += 1;
         if self.limit.is_none() && self.window.delayed_count == 0 {
             // A window starts with a delayed write, and so includes no stall before it.
             self.window = Window::new(now);
@@ -145,7 +188,7 @@ impl WriteLimit {
             // One window can include a stall.
             Some(limit) => Some(drained_count.max(limit / 2)),
             None if window.admitted_count < window.finished_count => None,
-            None => Some(drained_count).filter(|count| self.pending_count > *count),
+            None => Some(drained_count).filter(|count| self.pending_times.len() > *count),
         };
     }
 
@@ -161,7 +204,7 @@ mod tests {
     use super::*;
 
     /// Sends `load` times `capacity` writes per second for 30 s to a FIFO server, whose responses take
-    /// `delay`. Returns the latency of each write of the last 10 s, or `None` for a refusal.
+    /// `delay`. Returns the latency of each write, or `None` for a refusal.
     fn run_queue(capacity: f64, load: f64, delay: Duration) -> Vec<Option<Duration>> {
         let started_at = Instant::now();
         let (mut limit, mut pending) = (WriteLimit::new(started_at), VecDeque::new());
@@ -172,13 +215,13 @@ mod tests {
                 limit.record_finish(&ticket, true, time);
                 limit.remove_write(&ticket);
             }
-            (!limit.check_excess("parts")).then(|| {
+            (!limit.check_excess("parts", limit.find_stall_limit(now))).then(|| {
                 idle_at = idle_at.max(now) + Duration::from_secs_f64(1.0 / capacity);
                 pending.push_back((idle_at + delay, limit.add_write("parts", now)));
                 idle_at + delay - now
             })
         });
-        Vec::from_iter(latencies).split_off(write_count / 3 * 2)
+        latencies.collect()
     }
 
     #[test]
@@ -187,6 +230,7 @@ mod tests {
             for delay in [1, 20, 150].map(Duration::from_millis) {
                 for load in [0.1, 0.95, 1.2, 3.0, 10.0] {
                     let latencies = run_queue(capacity, load, delay);
+                    let latencies = &latencies[latencies.len() / 3 * 2..];
                     let case = format!("{load} times {capacity} writes per second, {delay:?}");
                     let admitted_count = latencies.iter().flatten().count();
                     let expected = latencies.len().min((9.5 * capacity) as usize);
@@ -201,15 +245,48 @@ mod tests {
     }
 
     #[test]
+    fn start_of_a_burst_leaves_a_short_backlog_on_a_slow_cluster() {
+        for (capacity, load) in [(16.0, 7.0), (20.0, 10.0), (50.0, 10.0)] {
+            let latencies = run_queue(capacity, load, Duration::from_millis(1));
+            let latency = latencies.into_iter().flatten().max().unwrap();
+            assert!(latency < Duration::from_secs(5), "{latency:?} at {load} times {capacity}");
+        }
+    }
+
+    #[test]
+    fn stall_refuses_a_burst_and_no_steady_write_during_an_election() {
+        // Returns the writes that are admitted during a stall of 900 ms, after 3 s at `steady_rate`.
+        let count_admitted = |steady_rate: u32, rate: u32| {
+            let (mut now, second) = (Instant::now(), Duration::from_secs(1));
+            let mut limit = WriteLimit::new(now);
+            for _ in 0..3 * steady_rate {
+                let ticket = limit.add_write("parts", now);
+                now += second / steady_rate;
+                limit.record_finish(&ticket, true, now);
+                limit.remove_write(&ticket);
+            }
+            for _ in 0..rate * 9 / 10 {
+                now += second / rate;
+                if !limit.check_excess("parts", limit.find_stall_limit(now)) {
+                    limit.add_write("parts", now);
+                }
+            }
+            limit.count_pending_writes()
+        };
+        assert_eq!([count_admitted(100, 100), count_admitted(2000, 2000)], [90, 1800]);
+        assert!((300..330).contains(&count_admitted(100, 1000)));
+    }
+
+    #[test]
     fn an_index_below_its_share_is_admitted_beside_a_flood() {
         let now = Instant::now();
         let mut limit = WriteLimit::new(now);
         (0..100).for_each(|_| drop(limit.add_write("flood", now)));
         limit.limit = Some(100);
         for _ in 0..50 {
-            assert!(limit.check_excess("flood") && !limit.check_excess("parts"));
+            assert!(limit.check_excess("flood", None) && !limit.check_excess("parts", None));
             limit.add_write("parts", now);
         }
-        assert!(limit.check_excess("parts") && !limit.check_excess("tires"));
+        assert!(limit.check_excess("parts", None) && !limit.check_excess("tires", None));
     }
 }

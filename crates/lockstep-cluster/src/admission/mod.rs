@@ -6,7 +6,7 @@ mod limit;
 
 use std::sync::Arc;
 
-use lockstep_tasks::{MAX_QUEUED_WRITE_COUNT, TaskState};
+use lockstep_tasks::{MAX_QUEUED_WRITE_COUNT, TaskState, TaskType};
 use lockstep_types::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +16,8 @@ use self::limit::{Ticket, WriteLimit};
 use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Consensus;
 use crate::write::{ClientKey, Writer};
+
+const MIN_FEED_BYTES: u64 = 64 << 10;
 
 /// What is known about a write before its body.
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,10 +110,16 @@ impl WriteAdmission {
     }
 
     fn find_overload(&self, index_uid: &str) -> Option<&'static str> {
-        if self.state.lock().limit.check_excess(index_uid) {
+        let (is_full, is_blocked) = (self.consensus)
+            .read_state(|state| (is_queue_full(state, index_uid), has_slow_write(state)));
+        let is_excused = is_blocked || self.get_leader_term().is_none();
+        let limit = &mut self.state.lock().limit;
+        if is_excused {
+            limit.excuse_pending_writes();
+        }
+        if limit.check_excess(index_uid, limit.find_stall_limit(Instant::now())) {
             return Some("writes arrive faster than the cluster registers them");
         }
-        let is_full = self.consensus.read_state(|state| is_queue_full(state, index_uid));
         is_full.then_some("the write queue is full, and has writes to this index")
     }
 
@@ -119,6 +127,14 @@ impl WriteAdmission {
         let view = self.consensus.get_view();
         view.leader_id.map(|_| view.term)
     }
+}
+
+/// Whether writes may be waiting for a feed or another task that takes long by itself.
+fn has_slow_write(state: &TaskState) -> bool {
+    state.queued_writes().next().is_some_and(|write| {
+        write.task_type != TaskType::DocumentAdditionOrUpdate
+            || !(1..MIN_FEED_BYTES).contains(&write.payload_bytes)
+    })
 }
 
 fn is_queue_full(state: &TaskState, index_uid: &str) -> bool {

@@ -1,6 +1,6 @@
 //! Which writes to one index conflict, and how to find them without comparing every pair.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
 
@@ -73,8 +73,12 @@ pub(super) struct Conflict<M> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
     Scope(Scope),
-    /// A member of `ListedDocuments` that has none of the keys below.
+    /// A member of `ListedDocuments` that has no `IdKey`.
     Unindexed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum IdKey {
     /// A member that gives this id any version.
     VersionedId(u64),
     Version(u64, Option<NonZeroU64>),
@@ -86,7 +90,9 @@ pub(super) struct ConflictIndex<M> {
     /// That of the first write set. Only write sets with this primary key are indexed.
     primary_key: Option<String>,
     members: BTreeSet<(Key, M)>,
-    /// Whether a member has had a `Key::VersionedId`.
+    /// Each list ascends, and none is empty. Nothing iterates over the map.
+    members_by_id: HashMap<IdKey, VecDeque<M>>,
+    /// Whether a member has had an `IdKey::VersionedId`.
     has_versions: bool,
 }
 
@@ -111,10 +117,22 @@ impl<M: Copy + Ord> ConflictIndex<M> {
             None => set_key(Key::Unindexed),
             Some(entries) => (entries.iter())
                 .flat_map(|&(id, version)| {
-                    [version.map(|_| Key::VersionedId(id)), Some(Key::Version(id, version))]
+                    [version.map(|_| IdKey::VersionedId(id)), Some(IdKey::Version(id, version))]
                 })
                 .flatten()
-                .for_each(set_key),
+                .for_each(|key| self.set_id_member(key, member, is_present)),
+        }
+    }
+
+    fn set_id_member(&mut self, key: IdKey, member: M, is_present: bool) {
+        let members = self.members_by_id.entry(key).or_default();
+        match (members.binary_search(&member), is_present) {
+            (Err(index), true) => members.insert(index, member),
+            (Ok(index), false) => drop(members.remove(index)),
+            _ => {}
+        }
+        if members.is_empty() {
+            self.members_by_id.remove(&key);
         }
     }
 
@@ -135,12 +153,21 @@ impl<M: Copy + Ord> ConflictIndex<M> {
         let has_ids = footprint.scope == Scope::ListedDocuments;
         let entries = self.get_indexed_entries(footprint).filter(|_| has_ids);
         let id_keys = entries.into_iter().flatten().flat_map(|&(id, version)| {
-            let key = version.map_or(Key::VersionedId(id), |_| Key::Version(id, version));
-            [Key::Version(id, None)].into_iter().chain(self.has_versions.then_some(key))
+            let key = version.map_or(IdKey::VersionedId(id), |_| IdKey::Version(id, version));
+            [IdKey::Version(id, None)].into_iter().chain(self.has_versions.then_some(key))
         });
         let scopes = Scope::ALL.into_iter().filter(|scope| compare_scope(*scope) == Some(true));
-        let keys = scopes.map(Key::Scope).chain(id_keys);
-        if let Some(member) = keys.filter_map(|key| list_members(key).next()).max() {
+        let id_members = id_keys.filter_map(|key| {
+            let members = self.members_by_id.get(&key)?;
+            let earlier = members.range(..members.partition_point(|member| *member < range.end));
+            earlier
+                .rev()
+                .copied()
+                .take_while(|member| *member >= range.start)
+                .find(|it| filter(*it))
+        });
+        let scope_members = scopes.filter_map(|scope| list_members(Key::Scope(scope)).next());
+        if let Some(member) = scope_members.chain(id_members).max() {
             return Some(Conflict { member, is_certain: true });
         }
         let key = if entries.is_some() { Key::Unindexed } else { Key::Scope(footprint.scope) };
