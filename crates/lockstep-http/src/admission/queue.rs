@@ -95,8 +95,14 @@ impl WaitQueue {
         let own_count = usage.map(|usage| usage.waiting_search_count.load(Relaxed));
         let is_new_sender = own_count == Some(0);
         let sender_count = state.sender_count + usize::from(is_new_sender);
+        // A sender's share shrinks only by its own refusals.
+        let refused_at = usage.and_then(|usage| *usage.refused_at.lock());
+        let shared_length = match refused_at.is_some_and(|time| now - time < MAX_BURST_DURATION) {
+            true => limit.min(self.max_length as f64),
+            false => self.max_length as f64,
+        };
         // The master key is not counted, so the only sender may still have a competitor.
-        let share = limit.min(self.max_length as f64) / sender_count.max(2) as f64;
+        let share = shared_length / sender_count.max(2) as f64;
         let is_within_share = sender_count <= MIN_SENDER_COUNT
             && own_count.is_some_and(|count| (count as f64) < share);
         if (state.length as f64) < limit || is_within_share {
@@ -110,6 +116,7 @@ impl WaitQueue {
             }
             return Some(WaitGuard { queue: self, usage, is_deferred });
         }
+        usage.inspect(|usage| *usage.refused_at.lock() = Some(now));
         state.adaptive_limit =
             (self.get_min_limit() as f64).max(limit - LIMIT_DECREMENT_PER_REFUSAL);
         None

@@ -138,6 +138,19 @@ async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
     }
 }
 
+#[test]
+fn refusals_of_one_sender_shrink_no_other_share() {
+    let (queue, now) = (WaitQueue::new(64), Instant::now());
+    let (flooding, other) = (Usage::default(), Usage::default());
+    let fill_queue =
+        |usage| Vec::from_iter(std::iter::from_fn(|| queue.try_enter(Some(usage), now)));
+    let guards = fill_queue(&flooding);
+    (0..10_000).for_each(|_| assert!(queue.try_enter(Some(&flooding), now).is_none()));
+    drop(guards);
+    let guards = [fill_queue(&flooding), fill_queue(&other)];
+    assert_eq!(guards.map(|guards| guards.len()), [64 / SHEDDING_DIVISOR, 32]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn immediate_retries_cause_a_bounded_number_of_refusals() {
     assert_bounded_refusals(100).await;

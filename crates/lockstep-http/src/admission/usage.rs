@@ -23,6 +23,8 @@ pub(crate) struct Usage {
     pub allowances: Allowances,
     /// Changed only under the lock of the search queue.
     pub(super) waiting_search_count: AtomicUsize,
+    /// When the search queue last refused this sender.
+    pub(super) refused_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     pub(super) search_permits: OnceLock<Semaphore>,
     pub(super) parse_permits: OnceLock<Semaphore>,
 }
