@@ -71,7 +71,7 @@ fn write_through_a_follower_takes_three_round_trips() {
 #[test]
 fn round_trip_of_200_ms_refuses_no_write() {
     run_scenario(|simulation, leader, followers| {
-        for _ in 0..3 {
+        for _ in 0..10 {
             let hosts = [followers[0], followers[1], leader];
             assert_three_round_trips(simulation, hosts, Duration::from_millis(200));
         }
