@@ -66,3 +66,10 @@ most 9 times in 200 s (`scenarios/degraded_leader.rs`).
 The leader sends 20 empty calls a second to each voter and to itself, in place of 5 descriptions, and
 wakes one thread 20 times. Followers measure only while the leader is slow. The write path gains
 nothing to do. The rule and its measurements are about 330 lines without tests.
+
+## A stalled index
+
+The leader reads ids in its own index, so one that could not load or apply stalled delayed writes until someone transferred the
+leadership. It now hands over to a fresh voter once a batch that it lacks has been finished for 3 s, or for as long as the others took.
+A batch that is slow everywhere is not finished, and so causes no handover. Reading the ids on a follower was the alternative: it adds a
+round trip to every write in doubt, and leaves a leader that cannot estimate costs.

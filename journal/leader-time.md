@@ -131,3 +131,25 @@ a write was overtaken by 50 to 100 ms, which 0.3.0 would have sorted unless the 
 
 The write path, the clocks and the task state shrank from 8,526 to 8,352 lines without tests. The estimate was 1,100
 fewer. It had left out the indexes and wakeups that make the leader's cost constant, and the code for 0.3.0.
+
+## A round trip of 200 ms
+
+openraft refuses writes once its last answered heartbeat is older than the lease of 250 ms, and sends one heartbeat at a time. At
+200 ms the lease held for at most 50 ms of every 200. An append that was refused for 500 ms restarted the session, whose
+waiting writes then returned in any order.
+
+| Option | Result |
+| --- | --- |
+| Repeat the append for longer | Not built. The writes still wait |
+| A longer lease inside openraft | Not built. Followers refuse votes for as long, so a killed leader would cost 650 ms instead of 300 |
+| **Repeat a heartbeat every interval, and take the next reply to any of them** | No refusal in the simulator, and the median is within three round trips and 100 ms, without the allowance of another 100 ms |
+
+openraft then dates a contact up to one round trip late. That is safe because the quorum tracker confirms leadership from each reply's own message.
+
+## Refusals below 25 ms are a limit
+
+Two arrivals that read as 24 ms apart are 26.7 ms apart on a clock that is 10% slow, so they must be refused, and the test now
+asserts that. A node could keep its own writes in order with a ticket from the first byte to the leader. It was not built:
+behind a load balancer four of five conflicting pairs come through two nodes, of which a starved one is late by any amount.
+With cores to spare, and all ten rows drawn by the popularity of searches, 0 of 32,000 writes were refused at 2,000 a second,
+2 of 40,000 at 5,000, and 26 of 64,000 at 8,000.

@@ -65,3 +65,9 @@ are affected one replacement ahead.
   the missing voter by design. A spare cannot help, because it needs a leader. The simulated operator now follows the runbook.
 - An idle spare seemed irrelevant to `fail-task`. But a rebooted member is in doubt until it has attempted the batch, which a spare never does,
   so two of them blocked the command for good.
+
+## Measured
+
+Three voters and a spare on one idle machine held 5.0 GB of index and served 1,000 searches a second and 400 tasks a minute. With
+`--replace-after-ms 10000`, the spare was a voter 30.4 s after a follower was killed: 20 s for the copy, at 245 MB/s, which is the default limit
+of one source. That extrapolates to 100 s at 25 GB, beside the timeout. The searches' p99 over those 50 s was 22.7 ms. One run.

@@ -103,3 +103,39 @@ refuses the steady writes to the flooded index, in the same proportion.
 
 About 450 lines without tests, and two messages: `write.keys`, and `payload.space` for a node with a full disk. A small body
 is copied once more. A refusal is sent after 100 ms, which bounds the load of clients that retry at once.
+
+## The start of a burst
+
+After some bursts, up to 1,000 writes had stayed unanswered for 6-10 s. On a machine with a load average of 120, a burst at three times
+the capacity of 630 a second reproduced it: a median of 3.3 s in its first half, 539 timeouts, and 411 refusals as abandoned or overtaken.
+The cause comes from the queue model and from reading the code, not from a trace. Only answers set a limit, a node needed 16 of them,
+and writes finish in groups that get later as they grow.
+
+Two answers now suffice if 32 writes have queued behind them. And until a limit is set, a node with an overdue write holds one second of its
+recent answers, or 128 writes. That covers an election at a steady rate, and does not apply behind a feed.
+
+## A tenant's share
+
+Beside 500 clients of one key, another key with 300 searches a second got 503 for 73 and 89 of 1,800. Its share was a part of the
+adaptive limit, which the flood's refusals had shrunk to an eighth. A share now shrinks only for a second after the sender's own refusal.
+
+## Payloads while a member is down
+
+Every retained payload moved to a file after 10 s, with two fsyncs. Packing them into shared files would be a new format, and repacking
+the journal a new write path. But the journal already fills its slots under load, so records that share a slot with seven others stay.
+It holds about 300,000. A silent member's pin ends at 100,000 payloads, whose replay takes longer than a copy.
+
+## On an idle machine
+
+One run each on a 32-vCPU AMD EPYC, with two cores for each node, without profile-guided optimization. The scripts of a run had their own cores.
+
+| Measurement | Result | Target |
+| --- | --- | --- |
+| Goodput at three times a closed loop of 6,007 writes a second; recovery | **73%**; under 1 s. The slowest answer took 982 ms | 80%; 2 s |
+| A price change beside 200 clients' price lists in another index, median; slowest | 240; 350 ms | 500 ms |
+| Searches with 10,000 retrying clients, of the 30,000 a second with 32 | **66%** | 70% |
+| A key's p99 at 300 searches a second: alone; beside 32; beside 500 clients of another key | 1.5-2.0; 2.5-3.2; **13.6-17.3 ms**, and no refusal | Twice |
+
+The burst's goodput is bounded by its refusals: each acknowledgement comes with three of them on the same two cores, and 0.5% of the writes
+were refused for their order. With 500 clients, the flood's refusals and reads pass through the executor's one I/O queue before any share
+applies. That is our reading and not a profile. Removing it needs a queue for each sender before a request is parsed.

@@ -17,7 +17,7 @@ pub struct LocalClusterOptions {
     pub server_binary: PathBuf,
     #[arg(long, default_value_t = 5)]
     pub nodes: usize,
-    /// The driver runs on the remaining cores.
+    /// The driver runs on the remaining cores. With 0, the nodes and the driver share all cores.
     #[arg(long, default_value_t = 2)]
     pub cores_per_node: usize,
     /// HTTP ports start here, and peer ports 100 higher.
@@ -37,6 +37,9 @@ pub struct LocalCluster {
 
 /// Restricts the calling thread, and the threads and processes that it starts afterward.
 fn pin_to_cores(cores: &[usize]) -> Result<()> {
+    if cores.is_empty() {
+        return Ok(());
+    }
     let mut set = CpuSet::new();
     cores.iter().for_each(|core| set.set(*core));
     Ok(sched_setaffinity(None, &set)?)
