@@ -85,3 +85,36 @@ for 0.35 ms. The rest is the slowest of seven round trips between hosts with ste
 | 6a303c73 | 46.4; 48.0 | 39; 46% | 1.9; 1.7 | 47-84, for 75 received |
 
 That voter's steal decided each run, so the comparison shows no gain or loss. The benchmark sent it every task of a load, and now spreads them.
+
+## Whole indexes, 6a303c73
+
+The same hosts: three voters of 8 cores, and shards of three 4-core members. Each cell is one run, and no answer was wrong.
+
+For scaling, each shard had one index of 1.8 million documents (`--equal-indexes`). Its members were pinned to two cores for the load, with two
+tasks in flight for each shard, and to one core for the searches, so that the tunnel had its own cores and eight generators could saturate them.
+
+| Shards | Load, MB/s | Of linear | Answered searches/s, of 6,000; 13,000 offered to each shard | Of linear |
+| --- | --- | --- | --- | --- |
+| 1 | 32 | | 3,820; 3,130 | |
+| 2 | 64 | 100% | Our script ended before this step | |
+| 4 | 86 | 67% | 16,800; 15,700 | 110; 126% |
+| 8 | 106 | 42% | 31,800; 27,900 | 104; 112% |
+
+- **The load stops at one voter's rate.** All uploads went to one voter, which had 28% steal in the last row. An upload then took 22 s instead of
+  3.5, while the time from its end to the acknowledgement stayed at 11 s.
+- **The searches are goodput under overload, not a rate that meets a latency limit.** We had guessed 13,000 a second for each shard, so every step was
+  too high. More than linear is an effect of that: the members of the single shard spent CPU time on passing refused searches to each other.
+
+The reference catalog, 60 million documents in 40 indexes, was then placed on the 8 shards by size, and the members had all four cores. The
+largest index gives its shard a fifth of the traffic. The load took 223 s (134 MB/s) with ten tasks in flight. Members were idle for two thirds of
+it, since the benchmark loads the indexes in order, and one index's tasks are prepared one at a time.
+
+| Searches/s | p50; p99 of the median second, ms | Range of the eight generators' p99, ms | CPU for each search: search threads, transport, tunnel, ms | Shares |
+| --- | --- | --- | --- | --- |
+| 12,000 | 10; 32 | 27-51 | 0.74, 0.47, 1.95 | 16, 12, 0, 13, 58 |
+| 12,000 with a 300 MB task | 8; 28 | 25-53 | 0.72, 0.48, 1.99 | 17, 12, 0, 13, 57 |
+| 24,000 | 7; 25 | 23-180 | 0.60, 0.32, 1.26 | 24, 16, 0, 12, 48 |
+| 40,000 | 10; 36 | 30-138 | 0.53, 0.23, 0.91 | 32, 19, 0, 12, 36 |
+
+No search failed. The p99 of 20 ms is missed at every rate, and does not depend on it: seven of eight searches make a second hop, of 4 ms on average. The 300 MB task
+was stored after 4.6 s and applied after 10.4 s. Small tasks were acknowledged after 29 ms (p99 77), and visible on all 27 nodes after 61 ms (p99 114).
