@@ -68,3 +68,7 @@ later commits. The seeds differ from the training's, but the generator is the sa
 
 The five builds also ran at once, on 32 cores. The cost is that time: the largest crate is compiled on one core. x86-64-v3 gains nothing
 on parts, and would exclude older processors. Fat link-time optimization was not measured with this profile, and took 9 more minutes before.
+
+The committed profile was then recorded from 40f91a33. Its training also has NDJSON and CSV uploads, compressed responses, phrases, `distinct`,
+sorting with text and the other read routes, whose branches would otherwise count as cold. It has one node, so shards and replication are
+untrained. No build was timed on traffic that the training lacks. A recording takes 26 minutes of CPU time to compile, and 6 minutes to run.
