@@ -97,3 +97,21 @@ one request, with 1,000 queries of 10,000 groups each. If a match has several `d
 The tests in `search` send every request to a cluster as well, and compare bytes. `shards` generates requests, settings, tenants
 and skewed catalogs. Its first 16,000 requests passed, and two of the next 150,000 or so did not: a string of over 19 digits is listed under the equal
 number, so the first `maxValuesPerFacet` sort keys gave one entry too few. One node had the same bug with a large dictionary. Both are fixed.
+
+Two later runs found no difference, with `facetRanges` and `hitsPerGroup` among the parameters. Each seed is a catalog and 1,000 reads, of which about
+an eighth end in an error that must be equal too.
+
+| Build | Seeds | Reads |
+| --- | --- | --- |
+| The first with both parameters | 1000..1580 and 4000..4575 | 1,155,000 |
+| With vehicles, replicated indexes and groups from postings (143b809e, before its last rebase) | 10000..10510 and 14000..14505 | 1,015,000 |
+
+```sh
+LOCKSTEP_SHARD_SEEDS=10000..10510 cargo test -p lockstep-search --test shards generated
+```
+
+The oracle of writes ran its 40 default seeds and 49 more on the second build, which is 17,800 tasks:
+
+```sh
+LOCKSTEP_TEST_FIRST_SEED=1000 LOCKSTEP_TEST_SEED_COUNT=25 cargo test -p lockstep-index --test engine shards::equivalence
+```
