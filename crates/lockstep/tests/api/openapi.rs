@@ -117,6 +117,7 @@ async fn call_search_routes(client: &mut ValidatingClient) -> Result<()> {
         &page,
         &min_task,
         &json!({"facets": ["price"], "sortFacetValuesBy": "count"}),
+        &json!({"facetRanges": {"price": [0, 10]}, "hitsPerGroup": 2}),
     ]);
     let result = client.post_all_fields("/indexes/{indexUid}/search", search.clone()).await?;
     assert_eq!(result["totalHits"], 2);

@@ -90,6 +90,30 @@ async fn rules_are_validated_stored_listed_and_no_index() -> Result<()> {
 }
 
 #[tokio::test]
+async fn scale_filter_reads_the_effective_price() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let settings = json!({"priceListIndex": "prices", "filterableAttributes": ["price"]});
+    let format = json!({"priceListFormat": {"attribute": "price", "decimals": 2}});
+    let rows = json!([{"id": 1, "list": "shop", "documentId": 2, "price": 30}]);
+    for (method, path, body) in [
+        (Method::PATCH, "/indexes/prices/settings", format),
+        (Method::PATCH, "/indexes/parts/settings", settings),
+        (Method::POST, "/indexes/prices/documents", rows),
+        (Method::POST, DOCUMENTS_PATH, json!([{"id": 1, "price": 50}, {"id": 2, "price": 80}])),
+    ] {
+        client.run_task(method, path, &body).await?;
+    }
+    for (weight, expected_ids) in [(2, vec![2, 1]), (0, vec![1])] {
+        let rule = json!({"actions": {"scale": [{"filter": "price < 40", "weight": weight}]}});
+        client.run_task(Method::PATCH, RULE_PATH, &rule).await?;
+        assert_eq!(search_ids(&client, SEARCH_PATH).await?, [1, 2]);
+        let path = format!("{SEARCH_PATH}?priceLists=shop");
+        assert_eq!(search_ids(&client, &path).await?, expected_ids);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn with_shards_a_window_opens_by_itself_and_a_partitioned_index_only_hides() -> Result<()> {
     let cluster = Cluster::start_with_shards(create_options(3, &[]), 2).await?;
     let client = cluster.get_client(1);
