@@ -31,7 +31,7 @@ Both medians are 1.00, and the noise is about 10%. So the runs exclude a large c
 instruction counter, and under Valgrind the node refused the write as timed out.
 
 Reading the 600,000 ids in pages of 100,000 took 0.3-0.6 s, and 0.09-0.18 s of the server's CPU time. The metric
-`lockstep_change_log_bytes` was 7.6 MB after that task, 2.6% of its payload.
+`lockstep_change_log_bytes` was 7.6 MB after that task: 12.7 bytes for each id of up to ten random digits.
 
 ## Wrong guesses
 

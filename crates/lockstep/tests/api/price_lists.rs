@@ -281,15 +281,23 @@ async fn keys_and_tokens_fix_the_lists() -> Result<()> {
 async fn no_route_gives_a_shop_the_rows_of_a_price_index() -> Result<()> {
     let (_cluster, master) = start_cluster(1, &[]).await?;
     load_catalog(&master).await?;
+    let shop_key = create_shop_key(&master, &["*"], json!([42])).await?.into_success()?;
+    let plain_key = create_key(&master, &["*"], &["*"]).await?;
+    let shops = [use_key(&master, &shop_key)?, use_token(&master, &plain_key, json!(["*"]))?];
+    let mut stream = shops[0].build_request(Method::GET, "/tasks/stream").send().await?;
     let invalid_row = json!([{"id": 9, "list": 7, "factor": format!("-{SECRET_PRICE}")}]);
     let failed_uid = master.submit_task(Method::POST, ROWS_PATH, &invalid_row).await?;
     let deletion = json!({"filter": format!("list = {SECRET_PRICE}")});
     master.run_task(Method::POST, &format!("{ROWS_PATH}/delete"), &deletion).await?;
-    let shop_key = create_shop_key(&master, &["*"], json!([42])).await?.into_success()?;
-    let plain_key = create_key(&master, &["*"], &["*"]).await?;
-    let shops = [use_key(&master, &shop_key)?, use_token(&master, &plain_key, json!(["*"]))?];
+    master.run_task(Method::POST, "/indexes", &json!({"uid": "last"})).await?;
+    let mut events = String::new();
+    while !events.contains("indexCreation") {
+        events += &String::from_utf8_lossy(&stream.chunk().await?.expect("the stream has ended"));
+    }
+    assert!(!events.contains(SECRET_PRICE), "{events}");
     let document = master.get_json("/openapi.json").await?;
-    for (template, operations) in document["paths"].as_object().unwrap() {
+    let paths = document["paths"].as_object().unwrap();
+    for (template, operations) in paths.iter().filter(|(path, _)| *path != "/tasks/stream") {
         let path = (template.replace("{indexUid}", "prices").replace("{documentId}", "3"))
             .replace("{taskUid}", &failed_uid.to_string());
         for (method, operation) in operations.as_object().unwrap() {
@@ -309,9 +317,16 @@ async fn no_route_gives_a_shop_the_rows_of_a_price_index() -> Result<()> {
                 let response = request.send().await?;
                 let (status, text) = (response.status().as_u16(), response.text().await?);
                 assert!(!text.contains(SECRET_PRICE), "{method} {path}: {text}");
-                let is_global = ["/keys", "/cluster", "/search-log", "/multi-search"]
-                    .iter()
-                    .any(|it| path.starts_with(it));
+                let is_global = [
+                    "/keys",
+                    "/cluster",
+                    "/search-log",
+                    "/multi-search",
+                    "/webhooks",
+                    "/dynamic-search-rules",
+                ]
+                .iter()
+                .any(|it| path.starts_with(it));
                 if (is_index_route || is_global || path.ends_with("/documents"))
                     && !text.contains("feature_not_supported")
                 {
