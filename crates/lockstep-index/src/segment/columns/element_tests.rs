@@ -7,6 +7,7 @@ use memchr::memmem::Finder;
 
 use super::layout::FIRST_VALUE_CODE;
 use super::{Column, ValueKey};
+use crate::iterate_members;
 
 /// A test searches for at most this many strings.
 const MAX_NEEDLE_COUNT: usize = 8;
@@ -71,10 +72,30 @@ impl<'a> TestedField<'a> {
     }
 }
 
+/// Returns the members of `array` that pass all `tests`.
+pub(super) fn list_candidates<'j>(array: &'j str, tests: &[ElementTest]) -> Vec<&'j str> {
+    let passes_all = |json: &&str| tests.iter().all(|test| test.accepts_element(json.as_bytes()));
+    let Some(ElementTest::Strings(needles)) = tests.first() else {
+        return iterate_members(array).filter(passes_all).collect();
+    };
+    // One search of the whole array is much faster than one for each member.
+    let offsets = needles.iter().map(|needle| needle.find_iter(array.as_bytes()));
+    let (mut members, mut end) = (iterate_members(array), 0);
+    let find_member = |offset| {
+        (offset >= end).then(|| {
+            members.find(|json| {
+                end += 1 + json.len();
+                offset < end
+            })
+        })?
+    };
+    offsets.kmerge().filter_map(find_member).filter(passes_all).collect()
+}
+
 impl ElementTest<'_> {
     /// `json` is a member of an array.
     #[inline]
-    pub fn accepts_element(&self, json: &[u8]) -> bool {
+    fn accepts_element(&self, json: &[u8]) -> bool {
         let (key, interval, is_optional) = match self {
             Self::Strings(needles) => return needles.iter().any(|it| it.find(json).is_some()),
             Self::Numbers { key, interval, is_optional } => (key, interval, *is_optional),

@@ -7,7 +7,7 @@
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
-use super::element_tests::TestedField;
+use super::element_tests::{TestedField, list_candidates};
 use super::write::visit_element_keys;
 use super::{Column, ColumnKind, ElementSelection};
 use crate::filter::Filter;
@@ -106,10 +106,7 @@ impl<'a> ElementWriter<'a> {
                 .collect()
         });
         let tests = Vec::from_iter(fields.iter().filter_map(|field| field.create_test(codes)));
-        let candidates = Vec::from_iter(
-            iterate_members(field.value)
-                .filter(|json| tests.iter().all(|test| test.accepts_element(json.as_bytes()))),
-        );
+        let candidates = list_candidates(field.value, &tests);
         let content_start = output.len();
         let mut push_element = |json: &str| {
             output.extend((output.len() > content_start).then_some(','));
