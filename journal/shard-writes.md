@@ -87,6 +87,8 @@ redb 10% and the allocator 9%. No seed was made cheaper. **The 10,000 have not r
 | Build | With shards | Without |
 | --- | --- | --- |
 | f1e084fe | 99 of 100 | 250 of 250 |
+| 6a303c73, with the first relay chain | 262 of 262 | 364 of 364 |
+| 7f9c874d, with all changes above | 189 of 189 | 145 of 145 |
 
 Seed 87 with shards failed on f1e084fe, by a fault of the simulator. It stopped a shard while the cluster's only voter was unverified, and such a
 voter waits by design for every node in its `--join`. The simulator now waits for that disk first, as it does without shards.
