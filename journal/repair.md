@@ -56,7 +56,7 @@ are affected one replacement ahead.
 ## Not built
 
 - A surplus member of one shard does not move to another. The operator added it for that shard's searches.
-- A spare in the wrong zone is not exchanged when one of the right zone appears.
+- A spare in the wrong zone is not exchanged when one of the right zone appears. That ended the soak below.
 - Promotion prefers the zone with the fewest voters, but refuses no zone: every growth from three to five passes through four.
 
 ## Wrong guesses
@@ -71,3 +71,18 @@ are affected one replacement ahead.
 Three voters and a spare on one idle machine held 5.0 GB of index and served 1,000 searches a second and 400 tasks a minute. With
 `--replace-after-ms 10000`, the spare was a voter 30.4 s after a follower was killed: 20 s for the copy, at 245 MB/s, which is the default limit
 of one source. That extrapolates to 100 s at 25 GB, beside the timeout. The searches' p99 over those 50 s was 22.7 ms. One run.
+
+## The soak
+
+`lockstep-bench soak` ran with 600,000 documents, 300 searches a second and `--replace-after-ms 20000` on a loaded machine.
+**It failed after 41 minutes of the hour.** Until then, 53 rounds ended with full redundancy and no operator: 16 bursts, 15 lost hosts,
+7 lost zones, 7 slow leaders and 8 slow followers. A replacement took 22-33 s. The slowest acknowledgement of a burst took 4-30 s.
+From the first third to the last, the median heap grew from 703 to 886 MiB, which is unexplained, and the disk went from 715 to 691 MiB.
+The history was not checked, because the run had no final state.
+
+Three of the five voters had gathered in one zone, and the loss of that zone took the majority. Another zone had one voter and two idle
+spares. Two rules cause that: a lost spare that held a position returns as an idle one, and a spare in the wrong zone is not exchanged.
+The planner needs a rule that moves a position out of a zone with a majority of the voters. The expected failure is
+`spare_in_a_zone_with_a_majority_of_the_voters_is_exchanged`.
+
+A run of four minutes was stopped early, so the final checks of the command have never run.
