@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lockstep_index::IndexView;
 
-use super::{QueryOptions, QueryText, TermKind};
+use super::{QueryOptions, QueryText, Term, TermKind};
 
 impl<'a> QueryOptions<'a> {
     /// The options for reading the syntax of a text, without languages or a budget.
@@ -25,9 +25,14 @@ impl QueryText<'_> {
     pub fn list_literal_ranges(&self) -> Vec<Range<usize>> {
         let phrases = self.terms.iter().filter(|term| term.kind == TermKind::Phrase);
         let literals = phrases.chain(self.negations.iter().flatten());
-        let ranges = literals.filter_map(|term| {
-            Some(self.tokens.get(term.first_token)?.start..self.tokens.get(term.last_token)?.end)
-        });
-        ranges.collect()
+        literals.filter_map(|term| self.get_term_range(term)).collect()
+    }
+
+    pub fn list_negated_ranges(&self) -> Vec<Range<usize>> {
+        self.negations.iter().flatten().filter_map(|term| self.get_term_range(term)).collect()
+    }
+
+    fn get_term_range(&self, term: &Term) -> Option<Range<usize>> {
+        Some(self.tokens.get(term.first_token)?.start..self.tokens.get(term.last_token)?.end)
     }
 }

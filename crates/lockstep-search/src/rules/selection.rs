@@ -1,11 +1,14 @@
 //! Finds the actions that apply to each query of a request.
 
+use std::borrow::Cow;
+
 use itertools::Itertools;
 use lockstep_index::filter::{ElementRules, Filter, IdSet};
 use lockstep_index::search_rules::{ActiveScale, RuleSet};
 use lockstep_index::{IndexView, Version};
 use lockstep_types::{ApiError, ErrorCode};
 
+use crate::query::{QueryOptions, QueryText};
 use crate::request::{Pin, QueryRules, Scale};
 use crate::{ReadRequest, SearchRequest};
 
@@ -32,12 +35,21 @@ fn build_filter(scale: &ActiveScale, index: &IndexView, primary_key: &str) -> Op
     ids.into_iter().chain(filter).reduce(Filter::intersect_with)
 }
 
+fn remove_negations<'a>(query: &'a str, index: &IndexView) -> Cow<'a, str> {
+    if !query.contains('-') {
+        return query.into();
+    }
+    let ranges = QueryText::parse(query, QueryOptions::from_index(index)).list_negated_ranges();
+    let is_negated = |offset| ranges.iter().any(|range| range.contains(&offset));
+    query.char_indices().map(|(offset, it)| if is_negated(offset) { ' ' } else { it }).collect()
+}
+
 fn select_actions(
     rules: &RuleSet,
     (index_uid, index): (&str, &IndexView),
     request: &SearchRequest,
 ) -> Option<QueryRules> {
-    let rules = rules.find_rules(&request.query, request.filter.as_ref());
+    let rules = rules.find_rules(&remove_negations(&request.query, index), request.filter.as_ref());
     let primary_key = index.primary_key().filter(|_| !rules.is_empty())?;
     let is_for_index = |uid: &Option<String>| uid.as_ref().is_none_or(|uid| uid == index_uid);
     let pins = rules.iter().flat_map(|rule| {

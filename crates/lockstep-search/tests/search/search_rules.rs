@@ -315,6 +315,24 @@ fn window_follows_the_time_of_tasks() {
 }
 
 #[test]
+fn negated_word_meets_no_condition() {
+    let engine = create_small_engine();
+    let actions = json!({"pin": [{"id": "4", "position": 0}]});
+    let conditions = json!({"query": {"words": "brake disc"}});
+    update_rule(&engine, "discs", &json!({"conditions": conditions, "actions": actions}));
+    for (query, is_pinned) in [
+        ("brake disc", true),
+        ("brake-disc", true),
+        ("brake disc -drum", true),
+        ("brake -disc", false),
+        ("brake -\"é disc\"", false),
+    ] {
+        let response = read_with_rules(&engine, &create_search(&json!({"q": query}), None));
+        assert_eq!(response["hits"][0]["id"] == 4, is_pinned, "{query}");
+    }
+}
+
+#[test]
 fn limits_and_exclusions_drop_weights_and_never_hiding() {
     let engine = create_small_engine();
     let scales =
