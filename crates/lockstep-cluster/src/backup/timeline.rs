@@ -152,7 +152,7 @@ impl Timeline {
         let shard =
             placement.map_or(Some(FIRST_SHARD), Placement::get_only_shard).ok_or_else(|| {
                 BackupError::Unusable(format!(
-                    "`{index_uid}` is in several shards, so only `lockstep restore` restores it"
+                    "`{index_uid}` is partitioned or replicated, so only `lockstep restore` restores it"
                 ))
             })?;
         let checkpoint =
