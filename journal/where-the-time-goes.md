@@ -82,6 +82,35 @@ Steps of 12 s of the update mix without searches and bulk tasks. Its 3% of tasks
 
 At 800 the healthy hosts computed for 62% of the time. Merges were the largest named part, at 1.7-2.0 cores and 240 MB/s of writes.
 
+## Five replicas again, 7f9c874d
+
+The same job after the relay chain, the cheaper preparation and the batched small writes, still without profile-guided optimization. **These are other
+hosts, so the two tables are no paired comparison.** Each host lost 3-33% of its CPU time to steal, and in the bulk tasks' phases the mean was 12-37%. No
+answer was wrong or failed.
+
+| Phase | Limit | Half | 90% and last | Computing, sending, disk, steal, waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| Load of 12 GB | 82 s: 655 core-seconds. The 32 GB written need 87-115 s | 172 s | 172 s | 47, 7, 2, 13, 32 | No tail: no replica copied a snapshot |
+| 300 MB: stored | 1.4 s | 3.7; 5.9 s | 9.2; 11.4 s | 30, 8, 0, 29, 32 | A slow host, which no longer delays the majority |
+| Prepared | 2 s | 5.7; 10.4 s | 8.7; 11.9 s | | The same |
+| Applied | 2 s | 6.9; 10.7 s | 12.9; 15.4 s | 44, 6, 0, 19, 31 | The same. It lost its lease for 4-6 s |
+| Merged | 10 s | 22; 24 s | 28; 32 s | 26, 8, 1, 17, 48 | The same |
+| Leader killed: slowest write | The election timeout | 0.15 s | | | |
+| Empty node is fresh, 12.1 GB | 33-44 s | 65 s | | | |
+
+| Single requests | Limit | p50 | p99 |
+| --- | --- | --- | --- |
+| Search; with a bulk task every 50 s | 3 ms | 3.6-4.1; 4.0-4.4 ms | 16-18; 24-29 ms |
+| Small task acknowledged | 6 ms | 27 ms, on a leader with 33% steal; 18 ms later | 96 ms |
+| Visible on all; with the bulk tasks | 8 ms | 41; 49 ms | 166 ms; 5.4 s |
+
+- **The load is no faster**, although it needs an eighth less CPU time. Preparation runs for only 40-55% of the time: with two tasks in flight, a
+  task spends 1.2 s in its upload and 4.1 s until its acknowledgement. That coordination is what stands in the way, and not the CPU.
+- Preparation still begins after the last byte, and the merge still writes nine times the task's size.
+- 40,000 searches/s had a p99 of 71-84 ms without a failure. The update mix still saturates at about 430 tasks a second.
+- **A first attempt was void.** The leader's applier stalled for 14 s during the load, and the leader handed over. That stall was not traced. `lockstep-bench load` asked it for a task,
+  got the documented 503, and ended without a retry, which it still does. The checker then reported the parts of the 23 unloaded indexes as missing.
+
 ## One node with 60 million documents, f1e084fe
 
 One 8-core node on an idle 32-core AMD EPYC without AVX-512, under `main-job --documents 60000000 --indexes 40 --profile part-numbers --seed 40317
