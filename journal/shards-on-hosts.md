@@ -118,3 +118,47 @@ it, since the benchmark loads the indexes in order, and one index's tasks are pr
 
 No search failed. The p99 of 20 ms is missed at every rate, and does not depend on it: seven of eight searches make a second hop, of 4 ms on average. The 300 MB task
 was stored after 4.6 s and applied after 10.4 s. Small tasks were acknowledged after 29 ms (p99 77), and visible on all 27 nodes after 61 ms (p99 114).
+
+## 200 million documents again, 7f9c874d
+
+This build has the relay chain, parses only a member's own rows, hedges after twice the median latency and bounds a call's queue time. It has no profile-guided
+optimization. **The hosts are others than in the first run**, with a mean steal of 5-19%. None of 3.1 million answers was wrong, and none was audited.
+
+**The first load failed after 47 GB**, which it had taken at 145 MB/s with seven tasks in flight. One member lagged, and the cluster retained 20 GB of payloads for it.
+The default retention budget follows the leader's disk, where no index takes space, so the other members' disks of 25 GB filled. A write then got 422
+`no_space_left_on_device`, which clients do not retry. Nothing was lost. **That is not fixed**: the budget should follow the fullest disk of each shard. The second load had
+`--retention-budget-bytes 4000000000`.
+
+| Phase | Limit | Half | 90% | Last | Shares | Waiting for | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Load of 99.4 GB | 290-450 s | 977 s | 977 s | 979 s | 26, 9, 4, 9, 52 | A task took 15 s from its upload to its acknowledgement. Members copied 21 snapshots, and 15 attempts got 429 for them | No tail |
+| Its merges | | 999 s | 1,025 s | 1,030 s | | | Not traced |
+| 300 MB beside 12,000 searches/s: stored | 1.4 s | 3.7 s | 5.5 s | 7.7 s | 42, 10, 0, 11, 36 | The relay | One member, which was also last to apply |
+| Prepared | 1.8 s | 4.2 s | 6.0 s | 6.7 s | 42, 8, 0, 10, 39 | The last byte | |
+| Applied | The same | 6.7 s | 7.0 s | 9.0 s | 45, 8, 0, 11, 36 | Two members of every shard | The same member |
+
+Latencies are those of the median second.
+
+| Searches/s | p50; p99, ms | Failed | Shares |
+| --- | --- | --- | --- |
+| 6,000 | 10; 35 | 0 | 25, 9, 0, 11, 54 |
+| 12,000 | 18; 52 | 0 | 41, 8, 0, 13, 37 |
+| 12,000 with a 300 MB task | 20; 59 | 0 | 46, 8, 0, 12, 33 |
+| 12,000 without one host | 20; 55 | 0 | 43, 8, 0, 10, 39 |
+| 12,000 without a zone | 21; 49 | 370 in the whole run of 105 s, nearly all in the zone's fourth second | 37, 6, 0, 5, 52, of all 24 |
+| 12,000 after its return | 28; 89 | | 42, 7, 0, 19, 32 |
+| 18,000 | 24; 61 | 0 | 55, 8, 0, 8, 28 |
+| 26,000 | 70; failed | 10%: 23,400 a second were answered | 70, 9, 0, 10, 11 |
+| 12,000 right afterward | 20; 59 | 0 | 42, 8, 0, 16, 34 |
+
+When the zone was cut off, the searches that had been sent to it waited for the driver's timeout of 1.5 s, and one write for its 10 s. Small tasks at 12,000
+searches/s were acknowledged after 65 ms (p99 162), and visible on all 27 nodes after 115 ms (p99 295).
+
+## What stands in the way
+
+| Target | Result | The obstacle, and the measurement that shows it |
+| --- | --- | --- |
+| p99 of 30 ms at 12,000 searches/s | **52 ms** | A round takes 12.7 ms, of which a call is queued for 0.3 and runs for 0.6. The rest is transit, wakeups and batching, for the slowest of seven calls. Seconds with less steal had 34-39 ms. Hosts without steal were not available |
+| 50 ms without a zone | 49 ms in the median second, and 36-72 in those after the fourth | The same. The collapse of the first run is gone, and overload now ends with the excess load |
+| Three times one node's load rate | **1.4-2.0 times**: 101-145 MB/s against 68-72 | Every node receives and writes every byte, which allows 222-347 MB/s. Below that, members are idle for 38-52% of the time: one index's tasks are prepared one at a time, and each waits for all 8 shards |
+| Small task visible, p99 of 150 ms | **295 ms** with 27 nodes beside the searches; 114 ms with whole indexes | Its messages wait as a search's calls do |

@@ -95,7 +95,7 @@ answer was wrong or failed.
 | Prepared | 2 s | 5.7; 10.4 s | 8.7; 11.9 s | | The same |
 | Applied | 2 s | 6.9; 10.7 s | 12.9; 15.4 s | 44, 6, 0, 19, 31 | The same. It lost its lease for 4-6 s |
 | Merged | 10 s | 22; 24 s | 28; 32 s | 26, 8, 1, 17, 48 | The same |
-| Leader killed: slowest write | The election timeout | 0.15 s | | | |
+| Leader killed: slowest write | The election timeout | 0.13 s | | | |
 | Empty node is fresh, 12.1 GB | 33-44 s | 65 s | | | |
 
 | Single requests | Limit | p50 | p99 |
