@@ -113,7 +113,7 @@ test("the console searches with the lists that are entered", async () => {
   const expectHits = (pattern) =>
     waitUntil(async () => assert.match(await page.locator("#hits").innerText(), pattern));
   await page.getByLabel("Price lists").fill("north");
-  await expectHits(/^id\s+A\s[^]*price\s+30\s+id\s+C\s[^]*price\s+40$/);
+  await expectHits(/^id\s+A\s[^]*price\s+30\s+Open\s+id\s+C\s[^]*price\s+40\s+Open$/);
   await page.getByLabel("Price lists").fill("absent, south");
-  await expectHits(/^id\s+D\s[^]*price\s+15\s+id\s+B\s[^]*price\s+45$/);
+  await expectHits(/^id\s+D\s[^]*price\s+15\s+Open\s+id\s+B\s[^]*price\s+45\s+Open$/);
 });
