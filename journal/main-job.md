@@ -306,3 +306,38 @@ One attempt on a busy machine, with 6 million documents on 4 cores, had a p99 of
 the second, without failures. Only the first had two costs that the core scheduler does not see: 1.1 core-seconds of
 [growing the heap in advance](heap.md#growing-the-heap-in-advance), and the kernel's compaction of memory within a search thread. Neither
 is shown to be the cause on the idle machine.
+
+## With the AVX2 kernels and the profile in the release build
+
+7761dc8 and cf9c3afd ran alternately on an otherwise idle 32-core AMD EPYC, both under the driver of 7761dc8. Each is a plain
+`cargo build --release`, which for cf9c3afd has [profile-guided optimization](optimized-build.md#the-profile-in-every-release-build),
+recorded from 40f91a33 with this generator and another seed. It also has the [AVX2 kernels](avx2-kernels.md), the cheaper feed, a share
+of 1/4, and its result cache on. Each kept its data directory on the disk. Visibility is from the best passing step.
+
+```sh
+lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 24000000 --indexes 40 \
+    --profile part-numbers --seed 63029 --data-dir data --steps 4 --audits 2
+```
+
+| Three runs | 7761dc8 | cf9c3afd | Ratio of the medians |
+| --- | --- | --- | --- |
+| Searches/s per core at p99 20 ms | 2,101, 2,344, 2,028 | 3,913, 3,259, 3,941 | **1.86** |
+| p99 at that rate, ms | 18.6, 15.6, 8.6 | 7.2, 17.5, 11.1 | |
+| Searches that failed at that rate | 0, 0, 0 | 0, 1,713, 0 | |
+| Lowest failed rate | 2,198, 2,455, 2,124 | 4,090, 3,426, 4,117 | |
+| Peak without updates | 3,067, 3,128, 2,832 | 5,211, 4,781, 5,245 | 1.70 |
+| 300 MB visible, s | 8.3, 11.8, 6.8 | 5.7, 6.4, 5.3 | 0.68 |
+| Small tasks visible, p99, s | 5.1, 3.5, 2.5 | 1.5, 3.6, 3.0 | |
+| Wrong answers | 0, 0, 0 | 0, 0, 0 | |
+| Loading, s | 102.4 | 70.6 | 0.69 |
+| Time that the virtual CPUs waited for the host, s | 8.9, 2.2, 0.9 | 2.9, 1.4, 1.4 | |
+
+**The factor of 2 is missed.** The pairs give 1.86, 1.39 and 1.94, and the feed is visible earlier in each. The comparison did not run at
+60 million documents, under default settings, or without the result cache. A processor with AVX-512 gains nothing from the AVX2 kernels, so
+its ratio will be lower. The build took 454 s, beside that of 7761dc8.
+
+| What stands in the way | Measurement |
+| --- | --- |
+| A feed holds a quarter of the cores, so a step passes only below three quarters of the peak | Both better runs passed at 0.75 of their peak, and refused 8% of the searches at 0.785 |
+| A search still costs 190 µs at the peak, against an estimated roofline of 36-75 | The profile is [flat again](search-overheads.md#structural-causes): cache misses on code, metadata and lists |
+| The failed steps serve less than the best passing one | At 4,700 offered, 3,230-3,820 were answered. Refusals and the earlier steps' unmerged feeds are likely causes, and were not separated |
