@@ -21,7 +21,7 @@ three kills and a restore of both shards from `backup --follow`.
 Another model tried these from the manual for about 15 minutes, on a debug build and a busy machine.
 
 - **S3.** A lock takeover from a paused `backup`, SIGTERM, SIGKILL and an outage of 18 s lost nothing, with one shard and with two. A backup of 1.1 GB
-  took 9.1 s and 273 MB, and its restore 3.0 s and 185 MB of anonymous memory (one run). 5 GB was not measured. Once, a `--follow` that started
+  took 9.1 s and 273 MB, and its restore 3.0 s and 185 MB of anonymous memory (one run). Once, a `--follow` that started
   2 s after the server's restart printed nothing for 10 s and was stopped. It was probably retrying a request, which prints nothing for up to 60 s.
 - **Rules.** In 252 generated queries, two pins with one `distinct` value gave one hit, which the manual did not say. Four facet counts differed from
   the model, and the one that was read involved such pins. A negated word satisfied `query.words`, which is fixed.

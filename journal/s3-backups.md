@@ -35,6 +35,20 @@ uploads through a load balancer with TLS behave as before.
 - **Resumption.** `object_store` cannot list the parts of an upload, so `uploads/<hash>` records them with their hashes. The next
   run downloads the file from the node again, to verify the whole hash, and sends only the other parts.
 
+## Timings
+
+11 million documents gave a backup of 5.5 GB. The node, the command and SeaweedFS shared an idle 32-core machine, over loopback and with all data in
+memory. The release build had no profile, and `--transfer-bytes-per-second` was lifted. Its default of 256 MiB/s would be the limit, at 20 s.
+
+| Command | Time, s | CPU, s | Peak resident memory |
+| --- | --- | --- | --- |
+| `backup` to a directory | 6.0 | 14 | 57 MB |
+| `backup` to S3, two runs | 10.2, 9.3 (540-590 MB/s) | 25, 24 | 315, 298 MB |
+| Again, when merges had replaced 1.7 GB | 5.1 | 8 | 244 MB |
+| `restore` from S3 | 16.6 | 19 | 5.4 GB, which includes the mapped index files. Its heap was not measured apart |
+
+No real link was measured, so the effect of its round trip is unknown.
+
 ## Tests
 
 `tests/faults/s3_backups.rs` runs SeaweedFS 4.18 behind a proxy that resets connections in mid-request. Amazon's service

@@ -24,6 +24,11 @@ lookup and an idle allowance needs no memory. Keys and tokens without a limit ta
 Seven of ten queries are distinct, so most searches insert an entry that the next purge drops. The tables live in memory, and a
 restart loses that node's share.
 
+## Cost
+
+One client alternated 4,000 searches of each kind on an idle node with 11 million documents. The median round trip was 781 µs without query counts,
+782 with them, and 784 with a rate limit too. All queries were distinct. Listing one node's counts took 2.3 ms. Contention between cores was not measured.
+
 ## The console
 
 Its refreshes send `Lockstep-Analytics: false`. Dropping repeated entries on the server would have kept the search log
