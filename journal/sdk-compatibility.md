@@ -50,3 +50,9 @@ tests, of which seven were faults that our own tests had missed: a title match o
 the user had placed before `attribute`, and a full match outside the title scored under 0.5, so that existing
 values of `rankingScoreThreshold` hid it. The three tests that stay lost are deliberate differences: two infer
 the primary key `findmeid`, and `test_search_distinct` ranks by a word's position in a description.
+
+## After search rules and webhooks
+
+The full suites were not repeated. The 9 JavaScript and 5 Python tests of search rules were run apart and pass, which gives the
+totals of 1,613 and 347. The 7 and 8 webhook tests pass once their `https://example.com` is replaced by a receiver on loopback, and
+are not counted.
