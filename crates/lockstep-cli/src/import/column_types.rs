@@ -1,4 +1,14 @@
 //! Gives the untyped columns of an update the types of the values that they replace.
+//!
+//! If those documents have no value, or text such as `on request`, other documents decide, unless most
+//! of them have codes such as `W712/52`. Where numbers mix with text, a cell stays text if it is one of
+//! the stored words, or if the replaced value or most values are such text. Other text makes its row
+//! invalid. The import asks for a type in `--map` if:
+//!
+//! - The stored values mix numbers with digits as text.
+//! - A code such as `0451` would become a number, or a workbook's number would replace digits as text.
+//! - A cell is a spreadsheet's abbreviation of a long code, such as `4.00638E+12`.
+//! - A cell would replace an array or an object that is not empty.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 

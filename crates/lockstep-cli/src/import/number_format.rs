@@ -1,4 +1,18 @@
 //! What the number format of a cell makes of its value: a code, a fraction, a date or nothing.
+//!
+//! | Cell | Result |
+//! | --- | --- |
+//! | Number or boolean | A column of only numbers or only booleans has that type. A number cell keeps its value beside text such as `12,50` |
+//! | Amount, as under `#,##0.00 EUR` or `0.0 kg` | The number. In the primary key, an integer has the shown text |
+//! | Code, as under `00000`, `000-000`, `"SKU-"0` or `"SKU-"@` | The shown text. A negative number gets only leading zeros, and only in a text column other than the id |
+//! | Integer under a format that fits both, such as `"R"0` or `0\.000` | The shown text in the primary key, and the number if its column has a fraction under that format. Otherwise it needs a type |
+//! | Number under `0.00` or `00.0000` | The number in a number column, and otherwise text with the format's zeros |
+//! | Integer id under such a format | The shown text, such as `14.0000`, and the integer under `0.0` and `0.00`. It needs a type if that could duplicate a document |
+//! | Fraction, as under `# ?/?` | Text such as `1 3/8` in the primary key and in a column with text. Otherwise it needs a type |
+//! | Date, time or duration | ISO 8601 text, or text such as `36:30:00`. In a column with numbers it needs a type, because a spreadsheet turns a typed `12.5` into a date. A number that is no date is refused |
+//! | Number of 16 or more integer digits | Refused, because a spreadsheet keeps 15. Enter it as text |
+//! | Formula | Its saved result. An error or a missing result is refused: recalculate and save the workbook |
+//! | Merged cell | Each of its rows gets the value. Over several named columns, the row is invalid |
 
 use lockstep_ingest::document::parse_number_spelling;
 

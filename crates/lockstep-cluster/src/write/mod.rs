@@ -21,6 +21,42 @@
 //! depends on clocks: the rates of the monotonic clocks must differ by at most 10%.
 //!
 //! A refusal is final. A delayed attempt can give the write another position, but not confirm it.
+//!
+//! # Timeouts
+//!
+//! | Event | Result |
+//! | --- | --- |
+//! | The client disconnects, or the write waits over 2 s in a paused node or in transit | Refused with `no_quorum`, unless its position is confirmed |
+//! | The submitter answers over 200 ms late (plus 1 s for each 2 MB of payload), another write waits, and the submitter has already delayed others by 1 s | Refused with `no_quorum` |
+//! | The submitter is silent for a lease period, or for 5 s after a leader change (0.5 s if it has restarted or been silent for 4 s) | Removed from the queue, and never registered |
+//! | The body is still being processed, and the submitter is that silent, or its disk takes over 1 s plus 1 s for each 2 MB | Later writes stop waiting. The write keeps its arrival time, and may take a new position under a new `requestId` |
+//!
+//! # Waits beyond the conflict table of docs/api.md
+//!
+//! - A write of documents waits for earlier ones whose ids are still being read.
+//! - Settings changes and writes of 8 MiB or more are prepared one at a time in each index. A settings
+//!   change yields once to such a write if others wait for that write.
+//! - A write's cost depends on its index. So after a swap, an index update, a settings change or a
+//!   write of 8 MiB or more, writes to that index are acknowledged once the leader has applied that
+//!   task, or a lease period after its registration.
+//! - Outside the queue the leader holds up to 4,096 small writes, each for at most 2 s.
+//! - While a queued write may have its `Idempotency-Key`, a write gets 500 instead of a refusal. A new
+//!   leader learns those keys within 5 s.
+//!
+//! # Precision of arrivals
+//!
+//! An arrival is known to within two kernel ticks (8 ms at 250 Hz), the submitter's delay from the
+//! leader, and a tenth of the time since the last heartbeat. So a write can be refused if it directly
+//! follows a conflicting one through another node that is over 20 ms from the leader, if both wait
+//! through an election and are less than a fifth of that wait apart, or if its node gets no CPU between
+//! the two. Some such refusal is unavoidable: on a clock that is 10% slow, writes that are 26 ms apart
+//! read as 24 ms apart. At 250 Hz, one node accepts every write that was overtaken by up to 6 ms.
+//!
+//! A pipelined request arrives when the one before it is answered. The kernel keeps only the time of a
+//! connection's last byte, so a write with a pipelined request behind it counts as early as its unread
+//! bytes can be. To find the end of a body without `Content-Length`, a node reads 256 MiB ahead within
+//! its memory budget, 1 GiB while half of the budget is free, and 1 MiB while it is exhausted. No
+//! bounded buffer reaches the end of every body, so a longer one takes its position late.
 
 mod arrival;
 mod commands;

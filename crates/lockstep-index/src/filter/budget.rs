@@ -3,6 +3,25 @@
 //! Every replica must refuse the same requests, so a charge follows from the request and from the
 //! index's totals, never from its segments or caches. Each is about the time in nanoseconds that the
 //! operation takes when most documents match.
+//!
+//! On 12 million documents of 500 bytes, the budget allows any one of these:
+//!
+//! | Operation | Count |
+//! | --- | --- |
+//! | Equality conditions | 10,000 |
+//! | Ranges and other conditions | 1,000 |
+//! | Facets and sort criteria | 250 |
+//! | Conditions, facets and sort criteria on an effective price | 60 |
+//! | Separate `CONTAINS` scans; all conditions on one attribute that `OR` joins count as two | 10 |
+//! | Hits that the queries before the last one rank, including those before `offset` | 2 million |
+//! | Ranked hits times the sort criteria and custom ranking rules past the 16th | 2 million |
+//! | Fields in the hits, again for highlights and for match positions, times the displayed and retrieved attributes past the 256th. Keys that repeat in the same order count once | 500 million |
+//! | Values that facets read under `distinct` | 75 million |
+//! | Values that facets return | 4 million |
+//! | Different queries with phrases, if over 200 MB of the index are documents of 16 KiB or more | 8 |
+//! | Array elements that `distinct` reads | 3 to 100 million |
+//! | Stored size of the hits | 2 GB |
+//! | Text that is highlighted, cropped or searched for match positions | 100 MB; less with several of these, or with many query words |
 
 use lockstep_types::{ApiError, ErrorCode, WorkContext};
 

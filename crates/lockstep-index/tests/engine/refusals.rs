@@ -1,5 +1,5 @@
-//! The table "Writes that are too late" of `docs/documents.md`, as conditions on a `WriteLog`.
-//! The generator does not reach the limits of its rows 5 and 7, or the omitted values of row 8.
+//! The table "The history" of `versioning/order/mod.rs`, as conditions on a `WriteLog`.
+//! The generator does not reach the limits of its rows 4 and 5, or the omitted values of row 6.
 
 use lockstep_types::{ApiError, ErrorCode, WriteMethod};
 use serde_json::Value;
@@ -114,7 +114,7 @@ impl WriteLog {
         start < end && (start..=end).contains(&version) && self.list_rows(id).iter().any(is_matched)
     }
 
-    /// Row 4: whether `filter` at `version` may match `id`, and arrived between two of its rows with
+    /// Row 3: whether `filter` at `version` may match `id`, and arrived between two of its rows with
     /// that version or ahead of the clock.
     fn depends_on_tie(&self, id: &str, version: Version, filter: &str) -> bool {
         let previous = self.list_writes(id).into_iter().rfind(|(rank, _)| rank.0 < version);
@@ -134,7 +134,7 @@ impl WriteLog {
                 || versions.any(|it| self.replay_writes_until(id, it).matches_filter(Some(filter))))
     }
 
-    /// Row 8: records a refusal if the last task, at `version`, restores a write of `id` that a
+    /// Row 6: records a refusal if the last task, at `version`, restores a write of `id` that a
     /// filter has removed in `old`, or may do so by rows 1 and 2.
     pub fn allow_restoration_refusal(
         &mut self,
@@ -159,7 +159,7 @@ impl WriteLog {
             })
     }
 
-    /// Row 6: whether more than eight filtered `PUT` feeds above `version` have named `id`, and one
+    /// Row 2: whether more than eight filtered `PUT` feeds above `version` have named `id`, and one
     /// of them may match it.
     fn precedes_dropped_feed(&self, id: &str, version: Version) -> bool {
         let filters =
@@ -213,7 +213,7 @@ impl WriteLog {
         }
     }
 
-    /// Row 3: whether a write may fail because it changes the price by which a newer filter has deleted `id`.
+    /// Row 6: whether a write may fail because it changes the price by which a newer filter has deleted `id`.
     pub fn changes_deleted_value(&self, id: &str, version: Version, effect: &Effect) -> bool {
         let mut deletions = self.filtered_deletions.get(id).into_iter().flatten();
         deletions.any(|(end, filter)| {

@@ -1,4 +1,18 @@
 //! CSV payloads: delimiter selection and row boundaries.
+//!
+//! Unless `csvMode=strict` selects the first reading, these files are refused. The last three rows fail
+//! the task, and the others get 400.
+//!
+//! | The file has | First reading | Second reading |
+//! | --- | --- | --- |
+//! | A quoted cell whose lines each have enough delimiters for a row, if it ends in a digit or a delimiter, or has three lines and is no prose. Prose has a space after each delimiter, unlike the rest of its row | One cell | Rows with a stray quote, an inch mark or a ditto mark |
+//! | An unpaired closing quote, as in `Type A"`, below a quoted cell of its column that ends in a digit | Rows | One cell with an unescaped inch mark |
+//! | A cell such as `="00123"` | That text | The formula for `00123` |
+//! | With `deleteMissing`, a last row without a line break | A complete feed | A truncated one |
+//! | A last row of column sums, whose id has a word such as `Total` or is the only one with a space | A document | Totals |
+//! | An id such as `Subtotal:`, `4711 Total` or `Summe 2 Stück`, beside amounts only | A document | Totals |
+//! | An id of several words in an otherwise empty row | A document | A note |
+//! | An id such as `4.00638E+12`, `1234.0` or `1,234`, or with a space at either end | That id | A number or a cell that a spreadsheet has reformatted |
 
 mod ambiguity;
 mod ambiguity_check;
