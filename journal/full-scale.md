@@ -156,3 +156,31 @@ twice during the rolling restart. No answer was stale or refused then.
 Steps of 15 s followed at once, without bulk tasks. 24,000 searches/s had a p99 of 28-173 ms, and 36,000 of
 158-226 ms, with no wrong or failed answer and the servers at most 80% busy. The steps include the generators'
 connection setup, and two nodes had just rejoined. The bottleneck was not identified.
+
+## Rates of release 0.2.0 by size and mix
+
+These are the highest rates at which a 4-core node kept p99 within 20 ms beside 400 updates a minute. The
+40 indexes also received a 300 MB task. The hosts differed in speed by half.
+
+| Documents | Searches and settings | Searches/s per core | p99, ms |
+| --- | --- | --- | --- |
+| 24 million in 40 indexes | Every kind, with `partNumberAttributes` (two hosts) | 3,900-5,800 | 12-19 |
+| | Every kind, without it | 4,300 | 12 |
+| | Every kind, default settings | 4,600 | 12 |
+| | Only pages without text | 3,200 | 13 |
+| 12 million in one index | Every kind, with `partNumberAttributes` (two runs) | 1,800-2,000 | 6-15 |
+| 10 million listings in 8 indexes | A storefront's multi-searches, default settings (two runs) | 180-350 | 13-16 at 350 |
+
+With page cache for 75% of the index, a node on a solid-state disk keeps 56% of its peak throughput, and
+with half 36%. Its p99 at that throughput is 25-50 ms.
+
+The manual of that release planned with 1,700 searches/s per core on 60 million documents in 40 indexes, and 1,500 on a single index
+of 12 million. The generator ran on the hosts' other four cores:
+
+```sh
+job="lockstep-bench main-job --nodes 1 --cores-per-node 4 --steps 4"
+$job --documents 24000000 --indexes 40 --profile part-numbers    # or searchable, default; --mix browsing
+$job --documents 12000000 --profile part-numbers --bulk-megabytes 0 --step-factor 1.15
+$job --documents 10000000 --indexes 8 --schema listings --profile default --bulk-megabytes 0 \
+    --initial-rate-per-core 400 --step-factor 1.3 --warmup-seconds 40
+```
