@@ -133,7 +133,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     finish_restore(data_directory)?;
     print_report(&report);
     let until_flag = until_task.map_or(String::new(), |uid| format!(" --until-task {uid}"));
-    print_next_steps(&report, &format!("`restore DIR{until_flag}`"));
+    print_next_steps(&report, &format!("`restore DIR{until_flag}`"), separate_cluster);
     Ok(())
 }
 
@@ -159,7 +159,7 @@ pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
             let report = node.recover_cluster(options.others_use_join).await?;
             print_report(&report);
             let uid = report.last_task_uid.unwrap_or_default();
-            print_next_steps(&report, &format!("`cluster recover --last-task {uid}`"));
+            print_next_steps(&report, &format!("`cluster recover --last-task {uid}`"), false);
         }
         (FIRST_SHARD, Some(_)) => bail!(
             "--last-task is for a member of a shard other than {FIRST_SHARD}, and this node's log \
@@ -249,7 +249,7 @@ fn print_report(report: &RecoveryReport) {
 }
 
 /// `shard_command` gives a member of another shard its index.
-fn print_next_steps(report: &RecoveryReport, shard_command: &str) {
+fn print_next_steps(report: &RecoveryReport, shard_command: &str, is_separate_cluster: bool) {
     let mut other_nodes = "every other node";
     if !report.other_shards.is_empty() {
         println!(
@@ -259,6 +259,13 @@ fn print_next_steps(report: &RecoveryReport, shard_command: &str) {
     }
     for (shard, names) in &report.other_shards {
         println!("  shard {shard}: {}", names.join(", "));
+    }
+    if is_separate_cluster {
+        println!(
+            "Leave the nodes of the original cluster as they are. Start this node with \
+             `lockstep serve`, and then {other_nodes} of the copy with an empty data directory."
+        );
+        return;
     }
     println!(
         "Stop {other_nodes} and empty its data directory. Then start this node with \

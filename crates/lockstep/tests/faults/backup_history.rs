@@ -308,7 +308,11 @@ async fn only_a_restore_under_new_names_needs_a_confirmation() -> Result<()> {
         let directory = format!("{path}-{name}");
         let mut restore = vec!["restore", &path, "--name", name, &peers, "--data-dir", &directory];
         restore.extend(flag);
-        let error = cluster.run_command(&restore).await.err();
+        let result = cluster.run_command(&restore).await;
+        if let Ok(output) = &result {
+            assert_eq!(output.contains("Stop every other node"), name != "copy", "{output}");
+        }
+        let error = result.err();
         assert_eq!(error.is_none(), is_accepted, "{error:?}");
         assert_eq!(Path::new(&directory).exists(), is_accepted);
         assert!(error.is_none_or(|error| error.to_string().contains("--separate-cluster")));
