@@ -26,6 +26,8 @@ mod workload;
 
 pub use background::{DEFAULT_TIMEOUT, wait_until};
 pub use client::{Client, Response, is_task_finished, wait_for_convergence};
-pub use harness::{Cluster, ClusterOptions, DiskImage, DiskOperation, LinkConditions};
+pub use harness::{
+    Cluster, ClusterOptions, DiskImage, DiskOperation, LinkConditions, reserve_address,
+};
 pub use reqwest::Method;
 pub use workload::{Workload, WorkloadOptions};

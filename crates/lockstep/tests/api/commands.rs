@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lockstep_verify::{Client, DEFAULT_TIMEOUT, wait_until};
+use lockstep_verify::{Client, DEFAULT_TIMEOUT, reserve_address, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
@@ -121,8 +121,7 @@ fn build_https_command(
     directory: &Path,
     identity: &rcgen::CertifiedKey<rcgen::KeyPair>,
 ) -> Result<(Command, SocketAddr)> {
-    let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
-    let (address, peer_address) = (listeners[0].local_addr()?, listeners[1].local_addr()?);
+    let (address, peer_address) = (reserve_address()?, reserve_address()?);
     let mut command = Command::new(BINARY);
     command.args([
         "serve",

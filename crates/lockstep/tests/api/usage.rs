@@ -75,13 +75,16 @@ async fn keys_and_tokens_get_their_search_rate() -> Result<()> {
 #[tokio::test]
 async fn query_counts_and_refused_writes_cover_all_nodes() -> Result<()> {
     const PATH: &str = "/indexes/parts/analytics/queries";
-    let (mut cluster, master) = start_cluster(3, &[]).await?;
+    let (mut cluster, _) = start_cluster(3, &[]).await?;
+    let master = cluster.get_client(0);
     load_parts(&master).await?;
     cluster.verify_convergence().await?;
     for client in cluster.list_clients() {
+        // A forwarded search would be counted on another node.
+        let build_search =
+            |path| client.build_request(Method::POST, path).header("Lockstep-Read", "local");
         for query in ["brake", " Brake ", "xyzzy", ""] {
-            client
-                .send_json(Method::POST, SEARCH_PATH, &json!({"q": query}))
+            Response::receive(build_search(SEARCH_PATH).json(&json!({"q": query})))
                 .await?
                 .into_success()?;
         }
@@ -89,8 +92,8 @@ async fn query_counts_and_refused_writes_cover_all_nodes() -> Result<()> {
         let query = json!({"indexUid": "parts", "q": "brake"});
         let filtered = json!({"indexUid": "parts", "q": "brake", "filter": "shop = none"});
         let body = json!({"queries": [query, filtered, query]});
-        client.send_json(Method::POST, "/multi-search", &body).await?.into_success()?;
-        let request = client.build_request(Method::GET, &format!("{SEARCH_PATH}?q=xyzzy"));
+        Response::receive(build_search("/multi-search").json(&body)).await?.into_success()?;
+        let request = build_search(SEARCH_PATH).json(&json!({"q": "xyzzy"}));
         Response::receive(request.header("Lockstep-Analytics", "false")).await?.into_success()?;
     }
     let (brake, xyzzy) = (json!({"q": "brake", "count": 9}), json!({"q": "xyzzy", "count": 3}));

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { createHmac } from "node:crypto";
+import { createHmac, randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -14,11 +14,20 @@ const BINARY = resolve(process.env.LOCKSTEP_BINARY ?? "target/debug/lockstep");
 const TIMEOUT_MS = 60_000;
 export const MASTER_KEY = "end-to-end-master-key";
 
+/** The ports are below the ephemeral range, so that no other socket gets that of a stopped node. */
 async function allocateAddresses(count) {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const addresses = servers.map((server) => `127.0.0.1:${server.address().port}`);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  const addresses = [];
+  for (let port = randomInt(11_000, 18_000); addresses.length < count; port++) {
+    const server = createServer().listen(port, "127.0.0.1");
+    try {
+      await once(server, "listening");
+    } catch (error) {
+      if (error.code === "EADDRINUSE") continue;
+      throw error;
+    }
+    await once(server.close(), "close");
+    addresses.push(`127.0.0.1:${port}`);
+  }
   return addresses;
 }
 

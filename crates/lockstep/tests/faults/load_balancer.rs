@@ -1,13 +1,12 @@
 //! `deploy/haproxy.cfg` with a real HAProxy, which must be installed.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, wait_until};
+use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, reserve_address, wait_until};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
@@ -28,7 +27,7 @@ async fn start_haproxy_for_urls(
     node_urls: impl Iterator<Item = String>,
     directory: &Path,
 ) -> Result<(Child, Client)> {
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let address = reserve_address()?;
     let mut configuration = CONFIGURATION.replace("bind :7700", &format!("bind {address}"));
     for (number, url) in (1..).zip(node_urls) {
         let node_address = url.trim_start_matches("http://");

@@ -1,7 +1,7 @@
 //! I9 and I10: growth, replacement, read replicas, leadership transfer and rolling restarts.
 
 use anyhow::{Result, ensure};
-use lockstep_verify::history::{Availability, Failure};
+use lockstep_verify::history::{Availability, Exchange, Failure, History, Read, ReadRequest};
 use lockstep_verify::{Cluster, Workload, WorkloadOptions, wait_until};
 
 use crate::create_options;
@@ -148,27 +148,28 @@ pub(crate) async fn verify_no_request_failed(
     cluster.verify_workload(workload).await?;
     let history = recorder.lock_history();
     let writes = history.writes.iter().flat_map(|write| &write.attempts);
-    let failures: Vec<_> = writes
-        .map(|write| ("write", write.sent_at, write.result.as_ref().err()))
-        .chain(
-            history
-                .reads
-                .iter()
-                .map(|read| &read.exchange)
-                .map(|read| ("read", read.sent_at, read.result.as_ref().err())),
-        )
-        .chain(
-            history
-                .task_reads
-                .iter()
-                .map(|read| ("task read", read.sent_at, read.result.as_ref().err())),
-        )
-        // A refused connection carries no request, so a load balancer uses another node.
-        .filter(|(_, _, failure)| !matches!(failure, None | Some(Failure::NotConnected)))
-        .map(|(kind, time, failure)| format!("{} {kind}: {failure:?}", history.format_time(time)))
-        .collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+    let mut failures =
+        Vec::from_iter(writes.filter_map(|it| format_failure(&history, "write", it)));
+    failures.extend(history.reads.iter().filter_map(|Read { request, exchange }| {
+        let ReadRequest { min_task_uid, is_local, .. } = request;
+        let kind = format!("read (min_task_uid {min_task_uid:?}, is_local {is_local})");
+        format_failure(&history, &kind, exchange)
+    }));
+    failures.extend(
+        history.task_reads.iter().filter_map(|it| format_failure(&history, "task read", it)),
+    );
+    failures.sort();
+    let first_failures = failures[..failures.len().min(5)].join("\n");
+    assert!(failures.is_empty(), "{} requests failed, first:\n{first_failures}", failures.len());
     Ok(())
+}
+
+fn format_failure<T>(history: &History, kind: &str, exchange: &Exchange<T>) -> Option<String> {
+    let Exchange { node, sent_at, received_at, result } = exchange;
+    // A refused connection carries no request, so a load balancer uses another node.
+    let failure = result.as_ref().err().filter(|failure| **failure != Failure::NotConnected)?;
+    let (time, duration_ms) = (history.format_time(*sent_at), (received_at - sent_at) / 1000);
+    Some(format!("{time} {kind} on {node}, after {duration_ms} ms: {failure:?}"))
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_verify::{Cluster, Method, wait_until};
+use lockstep_verify::{Cluster, Method, reserve_address, wait_until};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -73,17 +73,15 @@ async fn start_s3_server() -> Result<S3Server> {
     ]);
     command.args(["-volume.minFreeSpace=0", "-volume.max=100"]);
     command.arg(format!("-dir={}", directory.path().display()));
-    let (mut listeners, mut addresses) = (Vec::new(), Vec::new());
+    let mut addresses = Vec::new();
     for service in ["master", "volume", "filer", "s3"] {
         for suffix in ["", ".grpc"] {
-            let listener = TcpListener::bind("127.0.0.1:0").await?;
-            command.arg(format!("-{service}.port{suffix}={}", listener.local_addr()?.port()));
-            addresses.extend(suffix.is_empty().then_some(listener.local_addr()?));
-            listeners.push(listener);
+            let address = reserve_address()?;
+            command.arg(format!("-{service}.port{suffix}={}", address.port()));
+            addresses.extend(suffix.is_empty().then_some(address));
         }
     }
     let proxy = TcpListener::bind("127.0.0.1:0").await?;
-    drop(listeners);
     command.envs(CREDENTIALS).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
     let process = command.spawn().context("cannot start `weed`; install SeaweedFS in PATH")?;
     let (bucket_url, address) = (format!("http://{}/buckets/backups", addresses[2]), addresses[3]);

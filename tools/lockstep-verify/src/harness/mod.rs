@@ -4,6 +4,7 @@
 //! Nodes are addressed by index: node 0 is named `n0`. A cluster that did not pass
 //! [`Cluster::verify_workload`] or [`Cluster::verify_convergence`] keeps its logs and prints
 //! their location. Set `KEEP_FAULT_DATA=1` to keep logs and data directories in every case.
+//! Node 0 usually leads first. Set `RANDOM_FIRST_LEADER=1` to find the tests that depend on that.
 
 mod disk_faults;
 mod network;
@@ -26,8 +27,8 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::task::JoinSet;
 
 pub use self::disk_faults::{DiskImage, DiskOperation};
-pub use self::network::LinkConditions;
 use self::network::Network;
+pub use self::network::{LinkConditions, reserve_address};
 use self::preload::Preload;
 use self::process::Process;
 pub(crate) use self::shards::ZONE_COUNT;
@@ -114,6 +115,13 @@ impl Cluster {
         let mut cluster = Self::create(options).await?;
         cluster.recover_all()?;
         cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+        if cluster.nodes.len() > 1 && std::env::var_os("RANDOM_FIRST_LEADER").is_some() {
+            cluster.wait_until_all_vote().await?;
+            let Client { name, url, .. } =
+                cluster.get_client(rand::random_range(0..cluster.nodes.len()));
+            cluster.run_command(&["cluster", "transfer-leader", &name, "--url", &url]).await?;
+            cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+        }
         Ok(cluster)
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -103,6 +103,15 @@ impl Link {
             result = write_chunks => result,
         };
     }
+}
+
+/// Returns an address on 127.0.0.1 for a child process that binds it with `SO_REUSEADDR`. The kernel
+/// assigns its port to no other socket until this process exits.
+pub fn reserve_address() -> io::Result<SocketAddr> {
+    let socket = std::mem::ManuallyDrop::new(TcpSocket::new_v4()?);
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    socket.local_addr()
 }
 
 /// The links of one cluster, in a random /24 subnet of 127.0.0.0/8. No other process binds in
@@ -217,8 +226,6 @@ async fn relay_connection(
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpSocket;
-
     use super::*;
 
     #[tokio::test]
