@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lockstep_verify::history::{Availability, Exchange, Failure, History, Read, ReadRequest};
-use lockstep_verify::{Cluster, Workload, WorkloadOptions, wait_until};
+use lockstep_verify::{Cluster, ClusterOptions, Workload, WorkloadOptions, wait_until};
 
 use crate::create_options;
 use crate::lost_disks::wait_for_status_field;
@@ -127,7 +127,7 @@ async fn nodes_move_to_new_addresses() -> Result<()> {
 
 #[tokio::test]
 async fn rolling_restart_fails_no_request() -> Result<()> {
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = start_exclusive_cluster().await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     for node in cluster.list_nodes() {
         // Every node is stopped while it leads.
@@ -138,6 +138,12 @@ async fn rolling_restart_fails_no_request() -> Result<()> {
         cluster.wait_until_all_vote().await?;
     }
     verify_no_request_failed(&mut cluster, workload).await
+}
+
+/// Starts a cluster for [`verify_no_request_failed`]. If another test stalls a node for 25 ms, a later
+/// write can overtake one of that node, which must then be refused.
+pub(crate) async fn start_exclusive_cluster() -> Result<Cluster> {
+    Cluster::start(ClusterOptions { is_exclusive: true, ..create_options() }).await
 }
 
 pub(crate) async fn verify_no_request_failed(

@@ -8,7 +8,7 @@ use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
 use serde_json::json;
 
 use crate::create_options;
-use crate::membership::verify_no_request_failed;
+use crate::membership::{start_exclusive_cluster, verify_no_request_failed};
 
 /// The changes of the next release: a file under crates/, a text in it, and that text's replacement.
 const EDITS: [(&str, &str, &str); 9] = [
@@ -88,7 +88,7 @@ async fn list_old_analyzer_nodes(cluster: &Cluster) -> Result<Vec<usize>> {
 #[ignore = "builds a second server; .ci/run runs it"]
 async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     let (next, current) = (build_next_release()?, create_options().binary);
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = start_exclusive_cluster().await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     let (client, label) = (cluster.get_client(0), json!({"label": "north"}));
     let documents = json!([{"id": 1, "name": "clamp+gasket"}]);

@@ -41,10 +41,10 @@ use crate::workload::{Workload, WorkloadOptions};
 const CORES_PER_CLUSTER: usize = 4;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new(core_count.div_ceil(CORES_PER_CLUSTER))
+static MAX_CLUSTER_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_CLUSTER)
 });
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*MAX_CLUSTER_COUNT));
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -54,13 +54,22 @@ pub struct ClusterOptions {
     /// Appended to every `lockstep serve` command.
     pub arguments: Vec<String>,
     pub environment: Vec<(String, String)>,
+    /// Whether no other cluster of this process may run at the same time. For a test of a promise that
+    /// holds only while the machine stalls no node.
+    pub is_exclusive: bool,
 }
 
 impl ClusterOptions {
     /// Five nodes with default settings.
     pub fn new(binary: impl Into<PathBuf>) -> Self {
-        let binary = binary.into();
-        Self { binary, node_count: 5, master_key: None, arguments: vec![], environment: vec![] }
+        Self {
+            binary: binary.into(),
+            node_count: 5,
+            master_key: None,
+            arguments: vec![],
+            environment: vec![],
+            is_exclusive: false,
+        }
     }
 
     pub fn with_node_count(self, node_count: usize) -> Self {
@@ -127,8 +136,9 @@ impl Cluster {
 
     /// Allocates directories and addresses, but starts no process.
     pub async fn create(options: ClusterOptions) -> Result<Self> {
+        let permit_count = if options.is_exclusive { *MAX_CLUSTER_COUNT as u32 } else { 1 };
         let mut cluster = Self {
-            _permit: CLUSTER_PERMITS.acquire().await?,
+            _permit: CLUSTER_PERMITS.acquire_many(permit_count).await?,
             options,
             directory: tempfile::Builder::new().prefix("lockstep-faults-").tempdir()?.keep(),
             nodes: Vec::new(),

@@ -70,8 +70,9 @@ impl Default for WorkloadOptions {
 /// A running workload. Dropping it aborts all requests.
 pub struct Workload {
     sessions: Arc<Sessions>,
-    is_stopping: watch::Sender<bool>,
-    generators: JoinSet<()>,
+    /// Each with the flag that stops it. They stop in this order, reads first, because a read may name
+    /// the task of the next write.
+    generators: Vec<(watch::Sender<bool>, JoinSet<()>)>,
 }
 
 impl Workload {
@@ -113,8 +114,7 @@ impl Workload {
                 .await?;
             }
         }
-        let mut workload =
-            Self { sessions, is_stopping: watch::Sender::new(false), generators: JoinSet::new() };
+        let mut workload = Self { sessions, generators: Vec::new() };
         workload.spawn_generator(
             options.reads_per_second,
             StdRng::from_rng(&mut random),
@@ -147,7 +147,7 @@ impl Workload {
         run_session: impl Fn(Arc<Sessions>, StdRng) -> F + Send + 'static,
     ) {
         let Some(period) = Duration::from_secs(1).checked_div(rate) else { return };
-        let (sessions, is_stopping) = (self.sessions.clone(), self.is_stopping.subscribe());
+        let (sessions, (stop_flag, is_stopping)) = (self.sessions.clone(), watch::channel(false));
         let generate_sessions = async move {
             let mut interval = tokio::time::interval(period);
             interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -163,7 +163,9 @@ impl Workload {
             }
             running.join_all().await;
         };
-        self.generators.spawn_on(generate_sessions, RUNTIME.handle());
+        let mut task = JoinSet::new();
+        task.spawn_on(generate_sessions, RUNTIME.handle());
+        self.generators.push((stop_flag, task));
     }
 
     /// Sends the writes of `sdk_probability` through a load balancer from now on.
@@ -231,8 +233,13 @@ impl Workload {
     /// Stops the load, waits for convergence and records the final state of every node. All
     /// faults must have ended.
     pub async fn finish(self) -> Result<()> {
-        self.is_stopping.send_replace(true);
-        let completion = tokio::time::timeout(DEFAULT_TIMEOUT, self.generators.join_all());
+        let stop_generators = async {
+            for (stop_flag, task) in self.generators {
+                stop_flag.send_replace(true);
+                task.join_all().await;
+            }
+        };
+        let completion = tokio::time::timeout(DEFAULT_TIMEOUT, stop_generators);
         completion.await.context("retried writes were not acknowledged after all faults ended")?;
         let clients = self.sessions.clients.borrow().clone();
         wait_for_convergence(&clients).await?;
