@@ -164,8 +164,13 @@ async fn overwritten_column_changes_no_answer() -> Result<()> {
     assert!(overwritten_count > 0);
     let path = format!("/indexes/catalog/search?filter=code%3D%22{code}%22");
     assert_eq!(client.get_json(&path).await?["hits"], json!([parts[39_000]]));
-    let search_locally =
-        async || read_with_mode(&client, &path, Some("local")).await?.into_success();
+    let search_locally = async || {
+        let answer = read_with_mode(&client, &path, Some("local")).await?.into_success()?;
+        // The peer's checkpoint can precede the task, which the node then replays.
+        let is_replaying = answer["stale"] == true && answer["lastAppliedTaskUid"] != task_uid;
+        ensure!(!is_replaying, "{answer}");
+        Ok(answer)
+    };
     let answer = wait_until("the node has repaired itself", search_locally).await?;
     assert_eq!(answer["hits"], json!([parts[39_000]]));
     cluster.verify_convergence().await
