@@ -39,9 +39,6 @@ pub struct ReplicaConfig {
     pub retention_interval: Duration,
     /// A pin expires after this long without progress.
     pub pin_timeout: Duration,
-    /// A silent member's pin ends once it retains more payloads than this. Copying a checkpoint is then
-    /// faster than their replay, and they would no longer fit in the payload journal.
-    pub max_silent_pin_payload_count: u64,
     /// Limit of the payload bytes that pins retain. `None` derives it from the disk size.
     pub retention_budget_bytes: Option<u64>,
     /// What the budget counts for each payload beyond its size: the rest of its file's last block.
@@ -85,7 +82,6 @@ impl Default for ReplicaConfig {
             checkpoint_interval: Duration::from_secs(3),
             retention_interval: Duration::from_secs(1),
             pin_timeout: Duration::from_secs(2 * 3600),
-            max_silent_pin_payload_count: 100_000,
             retention_budget_bytes: None,
             payload_overhead_bytes: 4 << 10,
             max_backlog_task_count: 100_000,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_runtime::DiskSpace;
@@ -10,7 +10,7 @@ use lockstep_tasks::{Command, TaskState, UpdateRetention};
 use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId, ShardId};
 use parking_lot::Mutex;
 
-use super::policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention};
+use super::policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention, select_budget};
 use crate::consensus::ClusterView;
 use crate::replica::{
     ReplicaContext, ReplicaState, count_tasks, get_retention_floor, join_member_names,
@@ -33,6 +33,8 @@ pub struct RetentionPlanner {
     /// Why the retention floor is behind the finished batches, on the leader.
     blocker: Mutex<Option<String>>,
     disk_space: Mutex<Option<DiskSpace>>,
+    /// The budget of the last plan, while this node leads, and otherwise `u64::MAX`.
+    planned_budget_bytes: AtomicU64,
     are_large_writes_throttled: AtomicBool,
 }
 
@@ -44,6 +46,7 @@ impl RetentionPlanner {
             reports: Mutex::default(),
             blocker: Mutex::default(),
             disk_space: Mutex::default(),
+            planned_budget_bytes: AtomicU64::new(u64::MAX),
             are_large_writes_throttled: AtomicBool::new(false),
         })
     }
@@ -133,9 +136,14 @@ impl RetentionPlanner {
         Err(ApiError::new(ErrorCode::TooManyRequests, message))
     }
 
+    /// On the leader, this also respects the disks of the other members.
+    pub(crate) fn get_retention_budget(&self) -> u64 {
+        self.compute_local_budget().min(self.planned_budget_bytes.load(Relaxed))
+    }
+
     /// By default, three quarters of the space that payloads could occupy, and at most a quarter
     /// of the disk. It is below the retained bytes while these take a larger share of the inodes.
-    pub(crate) fn get_retention_budget(&self) -> u64 {
+    fn compute_local_budget(&self) -> u64 {
         let config = &self.context.config;
         let Some(space) = self.get_disk_space() else {
             return config.retention_budget_bytes.unwrap_or(u64::MAX);
@@ -159,7 +167,7 @@ impl RetentionPlanner {
     }
 
     pub(crate) fn build_report(&self) -> RetentionReport {
-        let budget_bytes = self.get_retention_budget();
+        let budget_bytes = self.compute_local_budget();
         let finished_batch_count =
             self.context.consensus.read_state(TaskState::next_unfinished_batch_uid);
         let checkpoint_batch_count = self.state.get_progress().count_checkpoint_batches();
@@ -174,8 +182,11 @@ impl RetentionPlanner {
         loop {
             tokio::time::sleep(self.context.config.retention_interval).await;
             let view = self.context.consensus.get_view();
-            if let Some(term) = view.get_leading_term()
-                && let Some(update) = self.plan_retention_update(term, &view)
+            let Some(term) = view.get_leading_term() else {
+                self.planned_budget_bytes.store(u64::MAX, Relaxed);
+                continue;
+            };
+            if let Some(update) = self.plan_retention_update(term, &view)
                 && let Err(error) =
                     self.context.consensus.propose(term, Command::UpdateRetention(update)).await
             {
@@ -195,10 +206,10 @@ impl RetentionPlanner {
             });
             reports.iter().map(|(id, entry)| (*id, entry.report)).collect()
         };
-        // The median, so that one filled disk does not expire every pin.
-        let mut budgets: Vec<u64> = reports.values().map(|report| report.budget_bytes).collect();
-        budgets.sort_unstable();
-        let budget_bytes = *budgets.get(budgets.len() / 2)?;
+        let budget_bytes = self.context.consensus.read_state(|state| {
+            select_budget(reports.iter().map(|(id, it)| (state.get_node_shard(*id), it.budget_bytes)))
+        })?;
+        self.planned_budget_bytes.store(budget_bytes, Relaxed);
         let mut update = UpdateRetention::default();
         let mut blockers = Vec::new();
         self.context.consensus.read_state(|state| {
@@ -255,9 +266,6 @@ impl RetentionPlanner {
                 true => state.next_unfinished_batch_uid(),
                 false => first_batch_within_budget,
             },
-            ends_silent_pins: retention_floor == get_retention_floor(state)
-                && state.retained_payloads().len() as u64
-                    > self.context.config.max_silent_pin_payload_count,
             pin_timeout: self.context.config.pin_timeout,
             now: self.context.clock.get_time_micros(),
         }

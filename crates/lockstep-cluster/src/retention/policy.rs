@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_tasks::MemberRetention;
-use lockstep_types::{BatchUid, NodeId, TimestampMicros};
+use lockstep_types::{BatchUid, NodeId, ShardId, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
 /// What one member tells the leader about its needs.
@@ -28,8 +28,6 @@ pub(super) struct RetentionInput {
     pub reports: BTreeMap<NodeId, RetentionReport>,
     /// The lowest retention floor at which the retained bytes fit in the budget.
     pub first_batch_within_budget: BatchUid,
-    /// Whether the floor retains too many payloads to wait for a silent member.
-    pub ends_silent_pins: bool,
     pub pin_timeout: Duration,
     pub now: TimestampMicros,
 }
@@ -50,6 +48,22 @@ pub(super) fn get_majority_value(
     let mut values: Vec<u64> = voters.iter().filter_map(get_value).collect();
     values.sort_unstable_by(|left, right| right.cmp(left));
     values.get(voters.len() / 2).copied().unwrap_or(0)
+}
+
+/// Returns the lowest of the shards' budgets, since any shard can have to store every payload. A shard's
+/// budget is the median of its members', so that one filled disk does not expire every pin.
+pub(super) fn select_budget(
+    member_budgets: impl Iterator<Item = (Option<ShardId>, u64)>,
+) -> Option<u64> {
+    let mut shard_budgets: BTreeMap<ShardId, Vec<u64>> = BTreeMap::new();
+    for (shard, budget_bytes) in member_budgets.filter_map(|(shard, bytes)| Some((shard?, bytes))) {
+        shard_budgets.entry(shard).or_default().push(budget_bytes);
+    }
+    let find_median = |mut budgets: Vec<u64>| {
+        budgets.sort_unstable();
+        budgets[budgets.len() / 2]
+    };
+    shard_budgets.into_values().map(find_median).min()
 }
 
 pub(super) fn plan_retention(input: &RetentionInput) -> RetentionPlan {
@@ -89,10 +103,7 @@ fn update_record(input: &RetentionInput, id: NodeId) -> MemberRetention {
             record.last_progress_at = progress_at;
         }
     }
-    let is_too_costly = input.ends_silent_pins
-        && !input.reports.contains_key(&id)
-        && record.pin == Some(input.retention_floor);
-    if is_too_costly || input.now.saturating_sub(record.last_progress_at) >= timeout_micros {
+    if input.now.saturating_sub(record.last_progress_at) >= timeout_micros {
         record.pin = None;
     }
     record
@@ -119,28 +130,11 @@ mod tests {
             checkpoint_sets: [[1, 2, 3].into()].into(),
             reports: (1..).zip(checkpoints.map(create_report)).collect(),
             first_batch_within_budget: 0,
-            ends_silent_pins: false,
             pin_timeout: PIN_TIMEOUT,
             now: 1,
         };
         modify(&mut input);
         plan_retention(&input)
-    }
-
-    #[test]
-    fn many_payloads_end_only_a_silent_pin_that_holds_the_floor() {
-        let plan_floor = |checkpoints, retention_floor| {
-            let modify = |input: &mut RetentionInput| {
-                (input.ends_silent_pins, input.retention_floor) = (true, retention_floor)
-            };
-            plan_with(checkpoints, modify).retention_floor
-        };
-        assert_eq!([plan_floor([30, 20], 7), plan_floor([30, 20], 5)], [20, 7]);
-        let plan = plan_with([30, 20], |input| {
-            (input.ends_silent_pins, input.retention_floor) = (true, 7);
-            input.reports.insert(3, RetentionReport::default());
-        });
-        assert_eq!(plan.retention_floor, 7, "member 3 is catching up");
     }
 
     #[test]

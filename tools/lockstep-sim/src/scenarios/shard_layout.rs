@@ -168,6 +168,42 @@ fn absent_shard_holds_no_payload_of_another_and_replays_on_its_return() {
     });
 }
 
+/// The voters have space to spare, and are the majority of the members that report.
+#[test]
+fn shard_with_small_disks_limits_the_retained_payloads() {
+    const BODY_BYTES: usize = 100_000;
+    run_configured_cluster(
+        VOTER_COUNT,
+        |config| config.replica.max_backlog_bytes = BODY_BYTES as u64,
+        |simulation, _, _| {
+            simulation.create_layout_indexes();
+            for index in ADDED_HOSTS {
+                simulation.kill_process(index);
+                simulation.hosts[index].config.replica.retention_budget_bytes = Some(250_000);
+            }
+            simulation.start_hosts(&ADDED_HOSTS[..2]);
+            simulation.wait_for_fresh_hosts(&ADDED_HOSTS[..2]);
+            let send_write = |simulation: &mut Simulation| {
+                let request = TaskRequest::new(create_document_write(&format_index_uid(1)));
+                simulation.run_request(0, request, BODY_BYTES)
+            };
+            for _ in 0..6 {
+                send_write(simulation).unwrap();
+                simulation.run_for_millis(6000);
+            }
+            let retained_bytes = simulation.read_layout(TaskState::retained_payload_bytes);
+            assert!(retained_bytes <= 250_000, "the stopped member pins {retained_bytes} bytes");
+
+            // Without checkpoints nothing can be released, so writes wait.
+            for index in &ADDED_HOSTS[..2] {
+                simulation.get_process(*index).engine.set_batches_stalled(true);
+            }
+            let error = (0..6).find_map(|_| send_write(simulation).err());
+            assert_eq!(error, Some(ErrorCode::TooManyRequests));
+        },
+    );
+}
+
 #[test]
 fn retained_tasks_refuse_writes_only_for_a_shard_without_a_majority() {
     const MAX_TASK_COUNT: u64 = 40;
