@@ -10,6 +10,7 @@ pub mod backup;
 mod boot_record;
 mod clock;
 mod clock_record;
+mod cluster_version;
 mod components;
 mod config;
 pub mod consensus;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_tasks::TaskState;
+use lockstep_tasks::{FIRST_SHARD, SplitRequest, TaskState};
 use lockstep_types::{BatchUid, NodeId, ShardId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -84,9 +84,20 @@ pub(crate) fn list_shard_statuses(state: &TaskState) -> Vec<ShardStatus> {
     state.list_shards().filter(|_| state.is_sharded()).map(build_status).collect()
 }
 
+/// Returns the split that creates each shard which members ask for. It moves no index.
+pub(crate) fn list_awaited_splits(state: &TaskState) -> Vec<SplitRequest> {
+    let splits = state.list_awaited_shards().into_iter().map(|(target, members)| SplitRequest {
+        source: FIRST_SHARD,
+        target: Some(target),
+        members,
+        ..Default::default()
+    });
+    splits.collect()
+}
+
 pub(crate) fn list_pending_shards(state: &TaskState) -> Vec<PendingShardStatus> {
     let mut shards = BTreeMap::new();
-    for request in crate::membership::list_awaited_splits(state) {
+    for request in list_awaited_splits(state) {
         let blocker = state.find_split_blocker(&request).map(|blocker| blocker.cause);
         let cause =
             blocker.unwrap_or_else(|| "a majority of them must be running and fresh".into());

@@ -21,12 +21,9 @@ use crate::messages::{
     AnnounceUpload, ChunkLocation, ChunkSource, LocateChunk, ReadChunk, RelayChunk, ReportUpload,
     UploadId,
 };
-use crate::tracker::Tracker;
+use crate::tracker::{Tracker, WINDOW_CHUNK_COUNT};
 use crate::{PayloadError, PayloadStore};
 
-/// The smallest window. On a short path, a larger one would only lengthen the queue that Raft
-/// messages share with it on the link.
-pub(crate) const WINDOW_CHUNK_COUNT: usize = 6;
 const MAX_WINDOW_CHUNK_COUNT: usize = 64;
 /// A chunk takes two round trips, so 256 KiB for each millisecond of one is about 130 MB/s.
 const ROUND_TRIP_PER_CHUNK: Duration = Duration::from_millis(1);

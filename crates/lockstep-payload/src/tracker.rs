@@ -15,8 +15,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::messages::{ChunkLocation, LocateChunk};
-use crate::relay::WINDOW_CHUNK_COUNT;
 
+/// The smallest window. On a short path, a larger one would only lengthen the queue that Raft
+/// messages share with it on the link.
+pub(crate) const WINDOW_CHUNK_COUNT: usize = 6;
 /// The period over which rates are compared.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A relay that is this many chunks ahead does not limit its reader.

@@ -20,9 +20,9 @@ use crate::messages::call_peer;
 use crate::messages::{
     AnnounceUpload, CheckSpace, ChunkLocation, LocateChunk, ReportUpload, UploadContent,
 };
-use crate::relay::get_upload;
-use crate::relay::{StagedUpload, WINDOW_CHUNK_COUNT};
+use crate::relay::{StagedUpload, get_upload};
 use crate::tracker::Tracker;
+use crate::tracker::WINDOW_CHUNK_COUNT;
 use crate::{PayloadError, PayloadStore, compute_hash};
 
 /// Bytes that wait for a larger append are written once the client has paused for this long.

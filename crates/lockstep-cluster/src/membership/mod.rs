@@ -12,7 +12,6 @@ mod operator;
 mod shards;
 mod splits;
 mod stall;
-mod version;
 mod voters;
 
 use std::sync::Arc;
@@ -22,12 +21,11 @@ use degradation::DelayMonitor;
 use handover::Watchdog;
 use lockstep_tasks::ApiKeyIdentity;
 use lockstep_types::ApiError;
-pub(crate) use shards::list_awaited_splits;
 pub(crate) use splits::admit_split;
-pub(crate) use version::{check_peer_releases, raise_initial_version};
 pub(crate) use voters::{VoterChanges, find_role_blocker, find_shrink_blocker};
 
 use crate::background_tasks::BackgroundTasks;
+use crate::cluster_version::{run_protocol_changes, run_version_changes};
 use crate::node_context::NodeContext;
 use crate::write::Writer;
 
@@ -50,10 +48,10 @@ impl Membership {
         tasks.spawn_with(&admissions, async |admissions| admissions.run_member_probes().await);
         tasks.spawn_with(&voters, async |voters| voters.run_voter_changes().await);
         tasks.spawn_with(node, async |node| {
-            version::run_version_changes(&node.config, &node.consensus).await
+            run_version_changes(&node.config, &node.consensus).await
         });
         tasks.spawn_with(node, async |node| {
-            version::run_protocol_changes(&node.consensus, &node.endpoint).await
+            run_protocol_changes(&node.consensus, &node.endpoint).await
         });
         tasks.spawn_with(writer, async |writer| shards::run_layout_changes(&writer).await);
         let delays = DelayMonitor::register(node);

@@ -4,27 +4,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lockstep_tasks::{
-    Command, FIRST_SHARD, SHARDS_VERSION, SplitRequest, TaskOperation, TaskState,
-};
+use lockstep_tasks::{Command, FIRST_SHARD, SHARDS_VERSION, TaskOperation};
 use lockstep_types::{ApiError, ErrorCode, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::splits::admit_split;
 use super::voters::VoterChanges;
 use crate::leader_call::AttemptError;
+use crate::shard_status::list_awaited_splits;
 use crate::write::{TaskRequest, Writer};
-
-/// Returns the split that creates each shard which members ask for. It moves no index.
-pub(crate) fn list_awaited_splits(state: &TaskState) -> Vec<SplitRequest> {
-    let splits = state.list_awaited_shards().into_iter().map(|(target, members)| SplitRequest {
-        source: FIRST_SHARD,
-        target: Some(target),
-        members,
-        ..Default::default()
-    });
-    splits.collect()
-}
 
 /// Never returns.
 pub(super) async fn run_layout_changes(writer: &Arc<Writer>) {

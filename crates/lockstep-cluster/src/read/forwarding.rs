@@ -8,23 +8,19 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lockstep_runtime::{Lane, Request};
-use lockstep_types::{AppliedPosition, NodeId, ShardId};
+use lockstep_types::NodeId;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::MinTask;
 use super::circuit_breaker::CircuitBreaker;
-use super::long_reads::{Decline, OlderVersion, PollProgress, ReadPoll, ReadReply, ShardPoll};
+use super::forwarded_read::{ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION};
+use super::long_reads::{Decline, OlderVersion, PollProgress, ReadPoll, ShardPoll};
 use super::shard_batches::ShardBatches;
 use super::shard_members::ShardMembers;
 use crate::replica::{ReplicaContext, ReplicaState};
 
-/// How long a target's next reply is awaited, beyond `minTaskTimeoutMs`.
-pub(super) const MAX_FORWARD_DURATION: Duration = Duration::from_secs(5);
 /// A target's timeout includes at most this much of `minTaskTimeoutMs`.
 const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
 /// Bounds the work that one slow search causes.
@@ -38,65 +34,6 @@ const HEDGE_COST: u32 = 9;
 const MAX_HEDGE_CREDIT: u32 = 100 * HEDGE_COST;
 /// For how long a target that was slow, failed or declined is tried last.
 const AVOIDANCE_DURATION: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Requirement {
-    Fresh,
-    /// The sender could answer fresh itself, but its searches queue.
-    FreshAndIdle,
-    /// A stale answer will do if it has at least this many tasks.
-    MinTaskCount(u64),
-    Shard(ShardTerms),
-}
-
-/// A shard's part of a read, which the receiver computes at exactly `position`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardTerms {
-    pub shard: ShardId,
-    pub position: AppliedPosition,
-    /// The hash of the read's tenant token, or 0. A tenant has the same share of the receiver as its
-    /// own requests would.
-    pub tenant: u64,
-    /// Present if another member can take the call. The receiver declines it after this long in its queue.
-    pub max_queue_duration: Option<Duration>,
-    /// An older version is of use only if it has this many tasks.
-    pub(super) min_task_count: u64,
-    /// Whether the answer is stale in any case, so that the version is not worth a wait.
-    pub(super) is_stale: bool,
-}
-
-/// The conditions under which the receiver may answer a forwarded read.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ForwardTerms {
-    pub(super) requirement: Requirement,
-    pub(super) min_task: Option<MinTask>,
-}
-
-impl ForwardTerms {
-    /// Whether the sender has no usable lease, so that the receiver answers in its stead.
-    pub fn is_for_lease_holder(&self) -> bool {
-        self.requirement == Requirement::Fresh
-    }
-
-    pub fn get_shard_terms(&self) -> Option<ShardTerms> {
-        match self.requirement {
-            Requirement::Shard(terms) => Some(terms),
-            _ => None,
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct ForwardedRead {
-    pub request: Bytes,
-    pub terms: ForwardTerms,
-}
-
-impl Request for ForwardedRead {
-    type Response = ReadReply;
-    const SERVICE: &'static str = "replica.read";
-    const LANE: Lane = Lane::Forward;
-}
 
 #[derive(Default)]
 struct TargetStatistics {

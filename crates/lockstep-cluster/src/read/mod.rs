@@ -12,6 +12,7 @@
 
 mod circuit_breaker;
 mod coordinator;
+mod forwarded_read;
 mod forwarding;
 mod gate;
 mod long_reads;
@@ -27,7 +28,7 @@ use bytes::Bytes;
 pub use coordinator::{
     ReadCoordinator, ReadVersion, ShardCalls, ShardFailure, build_unavailable_error,
 };
-pub use forwarding::{ForwardTerms, ShardTerms};
+pub use forwarded_read::{ForwardTerms, ShardTerms};
 use futures::future::BoxFuture;
 pub use gate::{ReadGate, VersionCheck};
 use lockstep_types::{ApiError, EngineError, TaskUid};

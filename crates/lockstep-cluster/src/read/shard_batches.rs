@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::forwarding::{ForwardedRead, MAX_FORWARD_DURATION};
+use super::forwarded_read::{ForwardedRead, MAX_FORWARD_DURATION};
 use super::long_reads::{Decline, LongReads, POLL_DURATION, ReadReply, ReadResult};
 use crate::replica::ReplicaContext;
 

@@ -10,7 +10,9 @@ use lockstep_tasks::{Command, TaskState, UpdateRetention};
 use lockstep_types::{ApiError, BatchUid, ErrorCode, NodeId, ShardId};
 use parking_lot::Mutex;
 
-use super::policy::{RetentionInput, RetentionPlan, RetentionReport, plan_retention, select_budget};
+use super::policy::{
+    RetentionInput, RetentionPlan, RetentionReport, plan_retention, select_budget,
+};
 use crate::consensus::ClusterView;
 use crate::replica::{
     ReplicaContext, ReplicaState, count_tasks, get_retention_floor, join_member_names,
@@ -207,7 +209,9 @@ impl RetentionPlanner {
             reports.iter().map(|(id, entry)| (*id, entry.report)).collect()
         };
         let budget_bytes = self.context.consensus.read_state(|state| {
-            select_budget(reports.iter().map(|(id, it)| (state.get_node_shard(*id), it.budget_bytes)))
+            select_budget(
+                reports.iter().map(|(id, it)| (state.get_node_shard(*id), it.budget_bytes)),
+            )
         })?;
         self.planned_budget_bytes.store(budget_bytes, Relaxed);
         let mut update = UpdateRetention::default();

@@ -10,9 +10,10 @@ use lockstep_types::{
 };
 use serde_json::{Map, Value};
 
+use super::encoding::{decode, encode};
 use super::facts::{Correction, Observation, Revision};
 use super::field_limits::check_field_limits;
-use super::report::{IndexReport, MetadataChanges, Report, TaskReport, decode, encode};
+use super::report::{IndexReport, MetadataChanges, Report, TaskReport};
 use crate::storage::create_corruption_error;
 use crate::task_error::{FailureStep, Rejection, SelectionCounts};
 use crate::totals::{StoredTotals, TotalsChange};

@@ -8,8 +8,9 @@ use lockstep_types::{
     BatchInput, IndexOperation, Placement, ShardContext, ShardId, ShardReport, TaskInput, TaskUid,
 };
 
+use super::encoding::{decode, encode};
 use super::facts::{Correction, Revision};
-use super::report::{IndexReport, Report, ReportHeader, TaskReport, decode, encode};
+use super::report::{IndexReport, Report, ReportHeader, TaskReport};
 use super::split::{PreparedSplit, split_version};
 use super::task::{apply_to_partition, apply_to_whole};
 use crate::storage::{FileStore, create_corruption_error};

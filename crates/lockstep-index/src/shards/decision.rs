@@ -7,7 +7,8 @@ use std::sync::Arc;
 use lockstep_types::{AppliedPosition, BatchDecision, IndexOperation, TaskInput};
 
 use super::compute::ShardBatch;
-use super::report::{MetadataChanges, decode};
+use super::encoding::decode;
+use super::report::MetadataChanges;
 use crate::Version;
 use crate::totals::StoredTotals;
 use crate::version::GlobalFacts;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twox_hash::XxHash3_128;
 
-use super::report::encode;
+use super::encoding::encode;
 use crate::filter::{WorkScale, list_missing_paths, parse_deletion_filter};
 use crate::payload::parse_json_payload;
 use crate::totals::StoredTotals;

@@ -16,6 +16,7 @@
 mod combine;
 mod compute;
 mod decision;
+mod encoding;
 mod facts;
 mod field_limits;
 mod removal;

@@ -2,10 +2,8 @@
 //! change of [`MetadataChanges`] or of a revision needs a cluster version.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use lockstep_types::{BatchUid, Digest, IndexOperation, Placement, ShardId, TaskUid};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::facts::Observation;
@@ -13,16 +11,6 @@ use crate::Version;
 use crate::task_error::{Rejection, SelectionCounts};
 use crate::totals::{StoredTotals, TotalsChange};
 use crate::update::{DocumentCounts, format_details};
-
-pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every collection has a known length")
-}
-
-pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| {
-        io::Error::other(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
-    })
-}
 
 /// The part of a report that is equal on all shards.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

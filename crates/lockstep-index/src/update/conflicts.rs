@@ -6,7 +6,8 @@ use croaring::Bitmap;
 
 use super::change::DocumentChange;
 use super::late_selection::correct_selection;
-use super::resolve::{Resolver, map_chunks};
+use super::resolve::Resolver;
+use super::scan::{list_live, map_chunks};
 use crate::detached_filter::build_filter_segment;
 use crate::filter::Filter;
 use crate::segment::ReadBuffers;
@@ -97,10 +98,6 @@ impl Conflicts {
             selection,
         })
     }
-}
-
-pub(super) fn list_live(index: &IndexView) -> Vec<Bitmap> {
-    index.segments.iter().map(|segment| segment.live().clone()).collect()
 }
 
 /// Returns the rows that name the documents at `ordinals`.

@@ -7,7 +7,8 @@ use croaring::Bitmap;
 use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
-use super::resolve::{Resolver, map_chunks};
+use super::resolve::Resolver;
+use super::scan::map_chunks;
 use super::summary::ChangeSummary;
 use crate::detached_filter::build_state_segment;
 use crate::filter::Filter;

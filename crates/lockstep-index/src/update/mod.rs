@@ -17,6 +17,7 @@ mod rebase;
 mod reindex;
 mod resolution;
 mod resolve;
+mod scan;
 mod summary;
 mod write;
 

@@ -2,7 +2,7 @@
 
 use lockstep_types::ApiError;
 
-use super::resolve::map_chunks;
+use super::scan::{list_live, map_chunks};
 use crate::segment::prices::PriceRow;
 use crate::task_error::{FailureStep, TaskError};
 use crate::versioning::{Decision, WriteResult};
@@ -39,7 +39,7 @@ pub(super) fn check_stored_rows(
             Some((segment.get_sequence(ordinal), error))
         }))
     };
-    let errors = map_chunks(&super::conflicts::list_live(index), find_error)?;
+    let errors = map_chunks(&list_live(index), find_error)?;
     match errors.into_iter().flatten().min_by_key(|(sequence, _)| *sequence) {
         Some((sequence, error)) => Err(FailureStep::Document(sequence).reject(error).into()),
         None => Ok(()),

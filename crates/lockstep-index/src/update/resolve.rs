@@ -28,9 +28,6 @@ const PREFETCH_BATCH_LENGTH: usize = 32;
 const MAX_CHUNK_LENGTH: u64 = 2048;
 const CHUNK_BYTES: u64 = 4 << 20;
 
-/// Documents that one thread of [`map_chunks`] reads at a time.
-const READ_CHUNK_LENGTH: usize = 1024;
-
 pub(super) enum ResolveError {
     /// The first document that fails the task, with its row if it has one.
     Rejected(Option<u32>, ApiError),
@@ -445,16 +442,4 @@ impl<'a> Resolver<'a> {
         assert!(matches!(decision, Ok(Decision::Rewrite)), "a resolution is repeatable");
         result
     }
-}
-
-/// Calls `map` in parallel on chunks of the ordinals of each segment.
-pub(super) fn map_chunks<T: Send>(
-    ordinals: &[Bitmap],
-    map: impl Fn(usize, &[u32]) -> io::Result<T> + Send + Sync,
-) -> io::Result<Vec<T>> {
-    let ordinals = Vec::from_iter(ordinals.iter().map(Bitmap::to_vec));
-    let chunks = ordinals.iter().enumerate().flat_map(|(segment_index, ordinals)| {
-        ordinals.chunks(READ_CHUNK_LENGTH).map(move |ordinals| (segment_index, ordinals))
-    });
-    map_in_parallel(chunks.collect(), |(segment_index, ordinals)| map(segment_index, ordinals))
 }

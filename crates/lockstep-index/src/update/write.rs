@@ -6,10 +6,10 @@ use croaring::Bitmap;
 use lockstep_types::TimestampMicros;
 
 use super::change::DocumentChange;
-use super::conflicts::list_live;
 use super::late_selection::{correct_floors, correct_selection};
 use super::resolution::{NewDocument, Resolution, SegmentChanges};
 use super::resolve::{ResolveError, Resolver};
+use super::scan::list_live;
 use super::summary::{ChangeSummary, DocumentCounts, check_field_count};
 use crate::filter::Filter;
 use crate::parallel::{map_in_parallel, sort_by_unique_key};

@@ -14,9 +14,8 @@ use tokio::time::Instant;
 
 use self::route::Route;
 pub use self::shard_round::{ReadVersion, ShardCalls, ShardFailure};
-use super::forwarding::{
-    Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION, Requirement,
-};
+use super::forwarded_read::{ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION, Requirement};
+use super::forwarding::{Attempts, Forwarder};
 use super::long_reads::{Decline, LongReads, ReadReply, ShardPoll};
 use super::shard_limits::ShardLimits;
 use super::{

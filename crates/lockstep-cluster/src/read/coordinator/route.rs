@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{RECHECK_INTERVAL, ReadCoordinator, build_failure_error, build_refusal};
 use crate::lease::LeaseStatus;
-use crate::read::forwarding::{Attempts, ForwardTerms, MAX_FORWARD_DURATION, Requirement};
+use crate::read::forwarded_read::{ForwardTerms, MAX_FORWARD_DURATION, Requirement};
+use crate::read::forwarding::Attempts;
 use crate::read::{LocalOutcome, ReadExecutor, ReadGate};
 use crate::replica::count_tasks;
 

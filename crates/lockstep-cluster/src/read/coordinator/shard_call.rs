@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::shard_round::{Round, ShardFailure, build_overload_error};
 use super::{RECHECK_INTERVAL, ReadCoordinator, build_failure_error};
 use crate::read::circuit_breaker::OPEN_TIMEOUT;
-use crate::read::forwarding::{
-    Attempts, ForwardTerms, ForwardedRead, Forwarder, MAX_FORWARD_DURATION,
+use crate::read::forwarded_read::{
+    ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION, Requirement, ShardTerms,
 };
-use crate::read::forwarding::{Requirement, ShardTerms};
+use crate::read::forwarding::{Attempts, Forwarder};
 use crate::read::long_reads::{Decline, OlderVersion, ReadReply};
 use crate::read::shard_batches::{ShardBatch, answer_batch};
 use crate::read::shard_limits::CallPermit;

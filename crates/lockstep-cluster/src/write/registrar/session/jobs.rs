@@ -10,8 +10,8 @@ use tokio::sync::Semaphore;
 
 use super::Session;
 use super::inversions::find_task;
+use super::pending_store::StoreResult;
 use super::schedule::Wakeup;
-use super::stores::StoreResult;
 use crate::apply::TaskCost;
 use crate::write::registrar::conflicts::{Scope, WriteSetState};
 use crate::write::registrar::entry::{JobHandle, WriteState};

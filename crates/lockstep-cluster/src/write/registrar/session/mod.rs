@@ -8,6 +8,7 @@ mod admission;
 mod estimates;
 mod inversions;
 mod jobs;
+mod pending_store;
 mod queries;
 mod schedule;
 mod slow_submitters;

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use lockstep_payload::{PayloadError, UploadDescriptor};
-use lockstep_tasks::{TaskState, TaskType};
-use lockstep_types::PayloadId;
+use lockstep_payload::PayloadError;
+use lockstep_tasks::TaskState;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use super::Session;
 use super::jobs::JobResult;
+use super::pending_store::{PendingStore, StoreResult};
 use crate::apply::TaskCost;
-use crate::write::messages::{Submission, compute_max_store_duration};
+use crate::write::messages::compute_max_store_duration;
 use crate::write::registrar::Registrar;
 use crate::write::registrar::entry::{JobHandle, Listing, WriteState};
 use crate::write::registrar::order::Position;
@@ -24,30 +24,6 @@ const GROUP_CLUSTER_VERSION: u32 = 4;
 /// Up to this size, a member has space for either all payloads of a group or none.
 const MAX_GROUPED_PAYLOAD_BYTES: u64 = 16 << 10;
 const MAX_GROUP_BYTES: u64 = 128 << 10;
-
-struct PendingStore {
-    position: Position,
-    id: PayloadId,
-    submission: Arc<Submission>,
-    /// For a listed write, it is set when storing begins.
-    deadline: Option<Instant>,
-}
-
-impl PendingStore {
-    fn get_upload(&self) -> &UploadDescriptor {
-        self.submission.upload.as_ref().expect("the write has a payload")
-    }
-
-    fn is_deletion(&self) -> bool {
-        self.submission.record.operation.task_type() == TaskType::DocumentDeletion
-    }
-}
-
-pub(super) struct StoreResult {
-    stores: Vec<PendingStore>,
-    /// The membership epoch in which the majority was counted.
-    epoch: Result<u64, PayloadError>,
-}
 
 pub(super) struct Stores {
     /// Started at the end of the pass.

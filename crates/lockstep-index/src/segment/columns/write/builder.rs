@@ -6,9 +6,7 @@ use compact_str::CompactString;
 use foldhash::HashMap;
 use twox_hash::XxHash3_128;
 
-use super::OrdinalTranslation;
 use super::dotted_keys::collect_objects_beside_arrays;
-use super::parts::write_built_section;
 use super::scope::{Part, Scope};
 use super::short_numbers::ShortNumbers;
 use crate::columns::layout::*;
@@ -107,6 +105,10 @@ impl<'a> ColumnsBuilder<'a> {
         builder
     }
 
+    pub(super) fn get_settings(&self) -> &'a Settings {
+        self.context.settings
+    }
+
     pub fn estimate_heap_bytes(&self) -> usize {
         self.context.heap_bytes
     }
@@ -120,13 +122,6 @@ impl<'a> ColumnsBuilder<'a> {
         document
     }
 
-    /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
-    pub fn finish(self, has_row_table: bool) -> Vec<u8> {
-        let settings = Some(self.context.settings).filter(|_| has_row_table);
-        let (table, document_count) = self.into_table();
-        table.encode_section(document_count, settings)
-    }
-
     /// Returns the complete table and its document count.
     pub(super) fn into_table(mut self) -> (TableBuilder, u32) {
         self.table.finish_columns();
@@ -137,12 +132,6 @@ impl<'a> ColumnsBuilder<'a> {
     pub(super) fn estimate_table_bytes(&self) -> usize {
         let entry_count: usize = self.table.columns.iter().map(|it| it.entries.len()).sum();
         self.context.heap_bytes - entry_count * ENTRY_BYTES / 2
-    }
-
-    #[cfg(test)]
-    pub fn finish_in_memory(self) -> crate::columns::Columns {
-        let section = self.finish(true);
-        crate::columns::Columns::open(section.into()).unwrap()
     }
 }
 
@@ -312,14 +301,6 @@ impl TableBuilder {
             has_column |= targets.column_index.is_some() || !targets.ancestors.is_empty();
         }
         has_column
-    }
-
-    /// With `settings`, the section gets a row table.
-    pub fn encode_section(&self, document_count: u32, settings: Option<&Settings>) -> Vec<u8> {
-        let (mut section, tables) = (Vec::new(), [(self, OrdinalTranslation::Identity)]);
-        write_built_section(&mut section, None, &tables, document_count, settings)
-            .expect("a Vec accepts every write");
-        section
     }
 
     pub fn iterate_columns(&self) -> impl Iterator<Item = (&str, &ColumnBuilder)> {

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use itertools::Itertools;
 
-use super::builder::{ColumnBuilder, TableBuilder};
+use super::builder::{ColumnBuilder, ColumnsBuilder, TableBuilder};
 use super::dictionary::ValueSource;
 use super::encode::{EncodedColumn, encode_column};
 use super::entries::EntrySource;
@@ -21,6 +21,31 @@ use crate::storage::FileStore;
 
 /// A table or a column, and the translation of its ordinals.
 pub(super) type Part<'a, Builder> = (&'a Builder, OrdinalTranslation<'a>);
+
+impl ColumnsBuilder<'_> {
+    /// Returns the section. With `has_row_table`, it is ready to be a whole segment's.
+    pub fn finish(self, has_row_table: bool) -> Vec<u8> {
+        let settings = Some(self.get_settings()).filter(|_| has_row_table);
+        let (table, document_count) = self.into_table();
+        table.encode_section(document_count, settings)
+    }
+
+    #[cfg(test)]
+    pub fn finish_in_memory(self) -> crate::columns::Columns {
+        let section = self.finish(true);
+        crate::columns::Columns::open(section.into()).unwrap()
+    }
+}
+
+impl TableBuilder {
+    /// With `settings`, the section gets a row table.
+    pub fn encode_section(&self, document_count: u32, settings: Option<&Settings>) -> Vec<u8> {
+        let (mut section, tables) = (Vec::new(), [(self, OrdinalTranslation::Identity)]);
+        write_built_section(&mut section, None, &tables, document_count, settings)
+            .expect("a Vec accepts every write");
+        section
+    }
+}
 
 /// With `settings`, the section is a whole segment's, and gets a row table.
 pub(super) fn write_built_section(

@@ -1,22 +1,22 @@
-//! The versions that belong to a whole index, and the rules of one task that follow from them.
+//! The versions that belong to a whole index.
+
+mod rules;
 
 use std::collections::BTreeMap;
 use std::io;
 
-use lockstep_types::{ApiError, Digest, ErrorCode, TimestampMicros};
+use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use serde::{Deserialize, Serialize};
-use twox_hash::{XxHash3_64, XxHash3_128};
+use twox_hash::XxHash3_128;
 
+pub(crate) use self::rules::{TaskTime, VersionRules, create_time_token};
 use super::arrival::ArrivalRange;
 use super::feed_floor::{FeedFloor, SelectionKind};
-use super::history::{FloorCondition, History};
-use super::intervals::PastValue;
-use super::large_objects::create_past_value;
-use super::stamp::Stamp;
-use super::value::{VersionKind, WriteVersion, is_default, read_version};
+use super::history::FloorCondition;
+use super::value::{VersionKind, WriteVersion, is_default};
+use crate::Settings;
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
-use crate::{Settings, get_top_level_name, iterate_fields, unescape_string};
 
 const MICROS_PER_DAY: u64 = 86_400_000_000;
 
@@ -439,162 +439,4 @@ fn format_token_key(token: u64) -> String {
 
 pub(crate) fn is_token_key(key: &str) -> bool {
     key.starts_with('\0')
-}
-
-/// Returns a token that is not 0. A later task with the same token writes the same fields again, so
-/// it may replace the token's time.
-pub(crate) fn create_time_token(payload_hash: Digest, options: u64) -> u64 {
-    XxHash3_64::oneshot_with_seed(options, &payload_hash.0).max(1)
-}
-
-/// The time that a write without a version takes.
-#[derive(Clone, Copy)]
-pub(crate) enum TaskTime {
-    Known(TimestampMicros),
-    /// Resolved through the floor table, so that a preparation is valid at any time.
-    Token(u64),
-}
-
-/// How one task reads and writes versions.
-#[derive(Clone, Copy)]
-pub(crate) struct VersionRules<'a> {
-    pub attribute: &'a str,
-    pub settings: &'a Settings,
-    pub state: &'a VersionState,
-    pub floors: &'a FloorTable,
-    pub task_time: TaskTime,
-}
-
-impl VersionRules<'_> {
-    /// The version of a write that has none, to an id whose newest version is `newest`.
-    pub fn assign_version(&self, newest: WriteVersion) -> WriteVersion {
-        let mut version = newest.get_successor();
-        match self.task_time {
-            _ if !self.state.uses_times() => {}
-            TaskTime::Known(time) => version = version.max(WriteVersion::from_timestamp(time)),
-            TaskTime::Token(token) => version.time_token = token,
-        }
-        version
-    }
-
-    /// The stamp of an id without a document. It omits the floors of filtered feeds.
-    pub fn get_absent_stamp(&self, id: &str) -> Stamp {
-        let feed_floor = self.state.feed_floors.iter().find(|floor| floor.filter.is_none());
-        let feed_floor = feed_floor.map_or(WriteVersion::LOWEST, |floor| floor.version);
-        let value = self.floors.get(id).filter(|value| decode_floor(value).version >= feed_floor);
-        let Some(value) = value else { return Stamp::from_replacement(feed_floor) };
-        let mut stamp = Stamp::from_replacement(decode_floor(value).version);
-        let Some(mut condition) = decode_floor_condition(value) else { return stamp };
-        condition.newest_removed = condition.newest_removed.max(feed_floor);
-        stamp.history.condition = Some(condition);
-        self.resolve_versions(stamp)
-    }
-
-    fn get_table_version(&self, key: &str) -> WriteVersion {
-        self.floors.get(key).map_or(WriteVersion::LOWEST, |value| decode_floor(value).version)
-    }
-
-    /// The stamp of a document that is stored without one: that of a replacement at its version.
-    fn derive_stamp(&self, document: &str) -> Stamp {
-        let parsed = read_version(document, self.attribute).ok().flatten();
-        let has_kind = |kind| (kind == VersionKind::Time) == self.state.uses_times();
-        let version = parsed.filter(|(kind, _)| has_kind(*kind)).map(|(_, version)| version);
-        Stamp::from_replacement(version.unwrap_or_default().max(self.state.min_version))
-    }
-
-    /// Returns the stamp of a stored document, without time tokens.
-    pub fn decode_stamp(&self, document: &str, bytes: &[u8]) -> Stamp {
-        let Some((stamp, rest)) = self.split_stamp(bytes) else {
-            return self.derive_stamp(document);
-        };
-        if !self.state.keeps_history {
-            return self.resolve_versions(stamp);
-        }
-        let (column_generation, history): (Option<u64>, History) = match rest {
-            [] => Default::default(),
-            _ => postcard::from_bytes(rest).expect("a verified stamp is well formed"),
-        };
-        let stamp = self.resolve_versions(Stamp::with_history(stamp, history));
-        self.add_history_gaps(document, stamp, column_generation)
-    }
-
-    /// Marks the fields whose past values were not recorded in a `stamp` of `column_generation`,
-    /// which is `None` for cluster version 2. Its filters read current values, so the current value
-    /// is the only candidate there.
-    pub fn add_history_gaps(
-        &self,
-        document: &str,
-        mut stamp: Stamp,
-        column_generation: Option<u64>,
-    ) -> Stamp {
-        if column_generation == Some(self.state.column_generation)
-            || stamp.get_newest_version() == stamp.floor
-        {
-            return stamp;
-        }
-        let mut history = std::mem::take(&mut stamp.history);
-        if column_generation.is_none() {
-            history.version_2_end = Some(stamp.get_newest_version());
-        }
-        let fields = iterate_fields(document).zip(stamp.iterate_versions());
-        for (field, version) in fields.filter(|(_, version)| *version > stamp.floor) {
-            let key = unescape_string(field.key);
-            let name = get_top_level_name(&key);
-            let value = match column_generation {
-                _ if !self.settings.may_have_columns(name) => continue,
-                None => match create_past_value(self.settings, field) {
-                    PastValue::Json(json) => PastValue::OneOf(vec![Some(json)]),
-                    value => value,
-                },
-                Some(it) if it >= self.state.get_first_column_generation(name) => continue,
-                Some(_) => PastValue::Unknown,
-            };
-            history.record_gap(field.key, (stamp.floor, version), value);
-        }
-        stamp.with_history(history)
-    }
-
-    /// Whether the stamp in `bytes` has fields above `version` and no floor above it.
-    pub fn spans_version(&self, bytes: &[u8], version: WriteVersion) -> bool {
-        let stamp = self.split_stamp(bytes).map(|(stamp, _)| self.resolve_versions(stamp));
-        stamp.is_some_and(|stamp| (stamp.floor..stamp.get_newest_version()).contains(&version))
-    }
-
-    /// Whether a filter above `version` has set the floor of the stamp in `bytes`.
-    pub fn has_condition_above(&self, bytes: &[u8], version: WriteVersion) -> bool {
-        self.split_stamp(bytes).is_some_and(|(stamp, rest)| {
-            self.resolve_versions(stamp).floor > version
-                && postcard::from_bytes::<(Option<u64>, History)>(rest)
-                    .is_ok_and(|(_, history)| history.condition.is_some())
-        })
-    }
-
-    /// Returns a stamp of the current generation, and the encoding of its history.
-    fn split_stamp<'b>(&self, bytes: &'b [u8]) -> Option<(Stamp, &'b [u8])> {
-        let (generation, bytes) = postcard::take_from_bytes::<u64>(bytes).ok()?;
-        (generation == self.state.generation)
-            .then(|| postcard::take_from_bytes(bytes).expect("a verified stamp is well formed"))
-    }
-
-    /// Replaces time tokens, and raises every version to `min_version`.
-    pub fn resolve_versions(&self, stamp: Stamp) -> Stamp {
-        let find_time = |token| self.get_table_version(&format_token_key(token));
-        let min_version = self.state.min_version;
-        let mut stamp = stamp.map_versions(|it| it.resolve_token(find_time).max(min_version));
-        stamp.history.condition.take_if(|_| stamp.floor == min_version);
-        stamp
-    }
-
-    /// Appends nothing if `stamp` follows from `document`.
-    pub fn encode_stamp(&self, document: &str, stamp: &Stamp, output: &mut Vec<u8>) {
-        if *stamp != Stamp::from_replacement(stamp.floor) || *stamp != self.derive_stamp(document) {
-            postcard::to_io(&(self.state.generation, stamp), &mut *output)
-                .expect("writing to a Vec cannot fail");
-            let has_history = stamp.get_newest_version() > stamp.floor || !stamp.history.is_empty();
-            if self.state.keeps_history && has_history {
-                postcard::to_io(&(Some(self.state.column_generation), &stamp.history), output)
-                    .expect("writing to a Vec cannot fail");
-            }
-        }
-    }
 }

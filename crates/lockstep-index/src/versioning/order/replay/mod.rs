@@ -3,15 +3,18 @@
 //! An undone write leaves a placeholder of the kind that it replaced. The old value is not needed,
 //! because the same write replaces the placeholder again.
 
+mod newer_writes;
+
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use lockstep_types::ApiError;
 
+use self::newer_writes::NewerWrites;
 use super::document::{VersionedDocument, create_order_error};
 use super::key_log::{
     MAX_DOTTED_WRITE_COUNT, derive_writes, find_stored_scope, log_change, may_have_members,
 };
-use crate::versioning::editor::{FieldChange, Shadowing, has_nested_path};
+use crate::versioning::editor::{FieldChange, Shadowing};
 use crate::versioning::past_state::has_recorded_values;
 use crate::versioning::stored::{
     History, KeyWrite, PastValue, ValueInterval, ValueKind, WriteScope, WriteVersion,
@@ -34,16 +37,6 @@ pub(super) struct Replay<'a> {
     nested_names: HashSet<&'a str>,
 }
 
-#[derive(Default)]
-struct NewerWrites<'a> {
-    /// In version order, each with whether it must be logged.
-    entries: Vec<(KeyWrite<&'a str>, bool)>,
-    indexes_by_key: HashMap<&'a str, Vec<usize>>,
-    /// Whether cluster version 2 may have applied the late write. It did not order dotted keys by
-    /// version, so its writes may conflict, which fails no task.
-    overlaps_version_2: bool,
-}
-
 /// By top-level key.
 #[derive(Default)]
 struct UndoneFields<'a> {
@@ -51,44 +44,6 @@ struct UndoneFields<'a> {
     placeholders: HashSet<&'a str>,
     /// The fields whose recorded past values the replay makes invalid.
     invalid_keys: std::collections::BTreeSet<&'a str>,
-}
-
-impl<'a> NewerWrites<'a> {
-    /// Iterates over the writes of the parents of `key`, from the entry at `start` on.
-    fn iterate_parents(&self, key: &str, start: usize) -> impl Iterator<Item = &KeyWrite<&'a str>> {
-        let indexes = iterate_parent_paths(key).filter_map(|it| self.indexes_by_key.get(it));
-        indexes.flatten().filter(move |index| **index >= start).map(|index| &self.entries[*index].0)
-    }
-
-    /// Marks the dotted keys that share a version with a dotted parent, and that parent. The order of
-    /// their fields, which a replacement changes, may be the only record of their arrival.
-    fn require_tied_keys(&mut self) {
-        for index in 0..self.entries.len() {
-            let KeyWrite { key, version, .. } = self.entries[index].0;
-            let parents =
-                iterate_parent_paths(key).skip(1).filter_map(|it| self.indexes_by_key.get(it));
-            for &parent in parents.flatten() {
-                if self.entries[parent].0.version == version {
-                    (self.entries[parent].1, self.entries[index].1) = (true, true);
-                }
-            }
-        }
-    }
-
-    /// Whether `key` is outdated instead of invalid if it leads through an array before `start`.
-    fn skips_key_below_array(&self, key: &str, start: usize) -> bool {
-        self.removes_key(key, start)
-            || self.overlaps_version_2 && self.iterate_parents(key, start).next().is_some()
-    }
-
-    /// Whether an entry from `start` on removes `key`, wherever that is stored.
-    fn removes_key(&self, key: &str, start: usize) -> bool {
-        self.iterate_parents(key, start).any(|parent| {
-            parent.value.starts_with('{')
-                || !parent.keeps_dotted_keys
-                    && has_nested_path(parent.value, &key[parent.key.len() + 1..])
-        })
-    }
 }
 
 impl<'a> UndoneFields<'a> {
@@ -526,71 +481,6 @@ impl<'a> VersionedDocument<'a> {
                 }
             }
         }
-    }
-
-    /// Fails if `key` leads into an object or array that an unlogged write may have replaced before
-    /// `version`. The entries of `writes` from `start` on follow `key`.
-    fn check_gaps(
-        &mut self,
-        writes: &NewerWrites,
-        (key, version): (&str, WriteVersion),
-        start: usize,
-    ) -> Result<(), ApiError> {
-        for parent in writes.iterate_parents(key, start) {
-            let sets_parent = |key: &str, is_object| {
-                key == parent.key || is_object && is_path_within(parent.key, key)
-            };
-            if let Some([first, last]) = parent.gap
-                && first <= version
-                && self.editor.get_version(key).is_none()
-                && (self.find_logged_version(key, sets_parent)).is_none_or(|written| {
-                    (written < version || first == version) && written <= last
-                })
-                && self.depends_on_parent_kind(writes, (key, parent.key), start)
-                && !writes.overlaps_version_2
-            {
-                return Err(self.create_error(format_args!(
-                    "depends on whether `{}` was an object at an update of a dotted key, which the \
-                     index has not recorded",
-                    parent.key
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the kind of `parent` decides if `key` outlasts the entries of `writes` from `start` on.
-    fn depends_on_parent_kind(
-        &mut self,
-        writes: &NewerWrites,
-        (key, parent): (&str, &str),
-        start: usize,
-    ) -> bool {
-        let name = get_top_level_name(key);
-        matches!(self.editor.find_kind(parent), Some(ValueKind::Object | ValueKind::Array))
-            && !writes.removes_key(key, start)
-            // If `parent` is a scalar, `key` enters the object beside it, which `parent` never replaces.
-            || self.editor.is_beside_object(parent)
-                && writes.iterate_parents(key, start).all(|it| it.key != name)
-    }
-
-    /// Like [`Self::check_gaps`], for an array that may remove `key` and is no longer in the log.
-    fn check_dropped_arrays(
-        &self,
-        writes: &NewerWrites,
-        (key, version): (&str, WriteVersion),
-        start: usize,
-    ) -> Result<(), ApiError> {
-        let Some(parent) = writes.iterate_parents(key, start).next() else { return Ok(()) };
-        let log = self.dotted_writes.get(get_top_level_name(key));
-        if log.is_none_or(|log| log.dropped_array <= version) || writes.removes_key(key, start) {
-            return Ok(());
-        }
-        Err(self.create_error(format_args!(
-            "depends on whether a newer array `{}` had the path `{key}`, which the index no longer \
-             keeps",
-            parent.key
-        )))
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) async fn check_peer_releases(
 }
 
 /// Never returns.
-pub(super) async fn run_protocol_changes(consensus: &Consensus, endpoint: &Endpoint) {
+pub(crate) async fn run_protocol_changes(consensus: &Consensus, endpoint: &Endpoint) {
     loop {
         let cause = find_refusal_cause(&consensus.get_view());
         endpoint.require_current_protocol(cause.is_some());
@@ -80,7 +80,7 @@ pub(crate) async fn raise_initial_version(
 }
 
 /// Never returns.
-pub(super) async fn run_version_changes(config: &ClusterConfig, consensus: &Consensus) {
+pub(crate) async fn run_version_changes(config: &ClusterConfig, consensus: &Consensus) {
     loop {
         sleep(config.maintenance_interval).await;
         let view = consensus.wait_for_view(|view| view.is_active_leader(view.term)).await;
