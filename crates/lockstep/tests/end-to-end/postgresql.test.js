@@ -152,3 +152,30 @@ test("the index equals the table, although the script and the leader are killed"
   insertParts(35, 45);
   await waitForEqualCopy();
 });
+
+test("a row whose key is no document id blocks no other change", async (context) => {
+  const invalidRows = String.raw`('A#1'), (''), ('a/../b'), ('a\.'), (E'a\n'), (repeat('ü', 256))`;
+  runSql(`CREATE TABLE codes (id text PRIMARY KEY);
+    ALTER TABLE codes REPLICA IDENTITY FULL;
+    CREATE PUBLICATION codes FOR TABLE codes;
+    INSERT INTO codes VALUES ('first'), ${invalidRows}`);
+  await waitUntil(() => cluster.runTask("POST", "/indexes", { uid: "codes" }));
+  const flags = ["--publication=codes", "--slot=codes", "--index=codes", `--url=${cluster.url}`];
+  const { key } = await cluster.createKey(["*"]);
+  const options = { env: { ...env, LOCKSTEP_API_KEY: key }, stdio: "ignore" };
+  const script = spawn("deploy/follow-postgresql", flags, options);
+  context.after(() => script.kill("SIGKILL"));
+  const waitForIds = (expected) =>
+    waitUntil(async () => {
+      const { results } = await cluster.call("GET", "/indexes/codes/documents");
+      assert.deepEqual(
+        results,
+        expected.map((id) => ({ id })),
+      );
+    });
+  await waitForIds(["first"]);
+  runSql("DELETE FROM codes");
+  await waitForIds([]);
+  runSql(`INSERT INTO codes VALUES ('a/.b'), ${invalidRows}`);
+  await waitForIds(["a/.b"]);
+});
