@@ -291,9 +291,15 @@ fn run_seed(seed: u64, engine_version: u32, rebuilds: bool) {
 
 /// `LOCKSTEP_TEST_SEED_COUNT` selects a longer run.
 fn run_seeds(engine_version: u32) {
+    const THREAD_COUNT: usize = 4;
     let seed_count = std::env::var("LOCKSTEP_TEST_SEED_COUNT")
         .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    (0..seed_count).for_each(|seed| run_seed(seed, engine_version, false));
+    std::thread::scope(|scope| {
+        for first_seed in 0..THREAD_COUNT {
+            let seeds = (first_seed as u64..seed_count).step_by(THREAD_COUNT);
+            scope.spawn(move || seeds.for_each(|seed| run_seed(seed, engine_version, false)));
+        }
+    });
 }
 
 #[test]

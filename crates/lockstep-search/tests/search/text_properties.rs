@@ -335,12 +335,12 @@ fn check_history(seed: u64, document_count: u64, searches_per_round: usize) {
 
 #[test]
 fn searches_of_small_indexes_equal_the_model() {
-    (0..24).for_each(|seed| check_history(seed, 16 + seed * 10, 20));
+    check_histories((0..24).map(|seed| (seed, 16 + seed * 10)), 20);
 }
 
 #[test]
 fn searches_of_large_indexes_equal_the_model() {
-    (0..2).for_each(|seed| check_history(seed, 9000, 12));
+    check_histories((0..2).map(|seed| (seed, 9000)), 12);
 }
 
 #[test]
@@ -368,7 +368,7 @@ fn searches_across_long_deleted_runs_equal_the_model() {
 }
 
 /// Checks `histories`, each a seed and a document count, on up to 8 threads.
-fn check_histories(histories: impl Iterator<Item = (u64, u64)> + Send) {
+fn check_histories(histories: impl Iterator<Item = (u64, u64)> + Send, searches_per_round: usize) {
     let histories = Mutex::new(histories);
     let take_history = || histories.lock().unwrap().next();
     std::thread::scope(|scope| {
@@ -376,7 +376,7 @@ fn check_histories(histories: impl Iterator<Item = (u64, u64)> + Send) {
             scope.spawn(|| {
                 while let Some((seed, document_count)) = take_history() {
                     println!("seed {seed}, {document_count} documents");
-                    check_history(seed, document_count, 40);
+                    check_history(seed, document_count, searches_per_round);
                 }
             });
         }
@@ -385,12 +385,12 @@ fn check_histories(histories: impl Iterator<Item = (u64, u64)> + Send) {
 
 #[test]
 fn searches_of_medium_indexes_equal_the_model() {
-    check_histories((100..106).map(|seed| (seed, 5000)));
+    check_histories((100..106).map(|seed| (seed, 5000)), 40);
 }
 
 #[test]
 #[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
 fn searches_of_very_large_indexes_equal_the_model() {
     let histories = (0..4).map(|seed| (seed, 200_000));
-    check_histories(histories.chain((106..200).map(|seed| (seed, 5000))));
+    check_histories(histories.chain((106..200).map(|seed| (seed, 5000))), 40);
 }

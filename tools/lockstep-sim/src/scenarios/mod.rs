@@ -98,7 +98,7 @@ fn run_configured_cluster(
     scenario: fn(&mut Simulation, usize, &[usize]),
 ) {
     std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
-    for seed in 0..SEED_COUNT {
+    let run_seed = move |seed| {
         let result = crate::run_isolated(seed, move || {
             let mut simulation = create_simulation(seed, host_count);
             simulation.hosts.iter_mut().for_each(|host| configure(&mut host.config));
@@ -114,8 +114,17 @@ fn run_configured_cluster(
             let followers: Vec<_> = (0..host_count).filter(|index| *index != leader).collect();
             scenario(&mut simulation, leader, &followers);
         });
-        result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    }
+        result.map_err(|error| format!("seed {seed}: {error}"))
+    };
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter((0..SEED_COUNT).map(|seed| scope.spawn(move || run_seed(seed))));
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a seed catches its panics"))
+            .collect()
+    });
+    results.into_iter().for_each(|result| result.unwrap_or_else(|error| panic!("{error}")));
 }
 
 /// Returns both directions of each link of the host `index`.
