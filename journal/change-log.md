@@ -37,3 +37,11 @@ Reading the 600,000 ids in pages of 100,000 took 0.3-0.6 s, and 0.09-0.18 s of t
 
 - The log is on the heap until a checkpoint writes it. That broke the test of the heap's size, which now commits a checkpoint first.
 - A test that damages each byte of the log found that the reader could accept a damaged record length. It now fails the checksum.
+
+## A cursor from before a fork
+
+A consumer fetches documents after it got its cursor, so they can be newer than the batch that the cursor names. If the history then forks
+between that batch and the fetch, the copy has lost documents and the cursor still continues. This was first listed as a bug. It is now a limit:
+the cluster receives the same cursor from a consumer that fetched nothing, and its old disks know nothing of the lost tasks. The only
+safe answer from the cursor alone is 410 after every power loss, since that looks the same. A mark in each response with documents, which the
+consumer passes back, would close the gap for consumers that use it. It was not built, because a fork already loses acknowledged writes and needs an operator.

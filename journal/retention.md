@@ -38,3 +38,14 @@ The failures in the last column are from other projects' issue trackers; we did 
 - **A checkpoint is committed only after the log confirms its digest.** A restart then cannot
   resurrect a divergent state, and restoring after a divergence or a `FailTask` is a local reload
   instead of a transfer.
+
+## The budget with shards
+
+A load of 200 million documents [filled the disks of the shards](shards-on-hosts.md#200-million-documents-again-7f9c874d) with 20 GB of payloads.
+The first explanation was that the budget follows the leader's disk. That was half right. Pins yielded to the median budget of all
+members, in which one shard is a minority. Backpressure, which applies when a shard's majority lags, used the leader's own budget, and the
+leader's shard held no index.
+
+Both now use the lowest of the shards' medians. A budget for each shard would end fewer pins, but a partitioned index's payload stays until every shard
+has released it, so one shard's pin takes space in the others. The simulator scenario `shard_with_small_disks_limits_the_retained_payloads`
+covers both uses. The load on hosts was not repeated.

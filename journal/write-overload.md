@@ -123,7 +123,8 @@ adaptive limit, which the flood's refusals had shrunk to an eighth. A share now 
 
 Every retained payload moved to a file after 10 s, with two fsyncs. Packing them into shared files would be a new format, and repacking
 the journal a new write path. But the journal already fills its slots under load, so records that share a slot with seven others stay.
-It holds about 300,000. A silent member's pin ends at 100,000 payloads, whose replay takes longer than a copy.
+It holds about 300,000. The same commit (fbc7e5a8) ended a silent member's pin at 100,000 payloads, whose replay takes longer than a copy.
+That was removed: it broke F1 above 14 tasks a second. Beyond the journal's capacity, each retained payload costs a file again.
 
 ## On an idle machine
 

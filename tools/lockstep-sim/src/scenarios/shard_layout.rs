@@ -195,9 +195,13 @@ fn shard_with_small_disks_limits_the_retained_payloads() {
             assert!(retained_bytes <= 250_000, "the stopped member pins {retained_bytes} bytes");
 
             // Without checkpoints nothing can be released, so writes wait.
-            for index in &ADDED_HOSTS[..2] {
-                simulation.get_process(*index).engine.set_batches_stalled(true);
+            for &index in &ADDED_HOSTS[..2] {
+                simulation.kill_process(index);
+                simulation.hosts[index].config.replica.checkpoint_interval =
+                    Duration::from_secs(3600);
             }
+            simulation.start_hosts(&ADDED_HOSTS[..2]);
+            simulation.wait_for_fresh_hosts(&ADDED_HOSTS[..2]);
             let error = (0..6).find_map(|_| send_write(simulation).err());
             assert_eq!(error, Some(ErrorCode::TooManyRequests));
         },
