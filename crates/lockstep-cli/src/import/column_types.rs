@@ -1,4 +1,4 @@
-//! Gives the untyped columns of an update the types of the values that they replace.
+//! Gives the untyped columns of an update the types of the values that they replace. Each id keeps its own.
 //!
 //! If those documents have no value, or text such as `on request`, other documents decide, unless most
 //! of them have codes such as `W712/52`. Where numbers mix with text, a cell stays text if it is one of
@@ -18,7 +18,7 @@ use lockstep_ingest::payload::split_type_suffix;
 use serde_json::value::RawValue;
 
 use self::ValueKind::{Boolean, Code, Container, LiteralText, Number, Word};
-use super::json_text::{is_number, visit_values};
+use super::json_text::{find_value, is_number, visit_values};
 use super::rows::{ReadOptions, Rows};
 use super::source::Source;
 use super::stored_index::{PAGE_LENGTH, StoredIndex};
@@ -218,12 +218,13 @@ pub(super) async fn infer_column_types(
     rows: &Rows,
     options: &mut ReadOptions,
 ) -> Result<bool> {
-    let mut columns = BTreeMap::new();
+    let (mut columns, mut is_key_untyped) = (BTreeMap::new(), false);
     for (name, suffix) in rows.columns.iter().map(|label| split_type_suffix(label)) {
         let label = options.renamed_columns.get(name).map_or(name, String::as_str);
         let has_cell_type = source.sheet.is_some() && matches!(suffix, ":number" | ":boolean");
         let is_typed =
             !(suffix.is_empty() || has_cell_type) || !split_type_suffix(label).1.is_empty();
+        is_key_untyped |= !is_typed && label == rows.primary_key;
         if !is_typed && label != rows.primary_key && index.may_have_attribute(label) {
             columns.insert(
                 label.to_owned(),
@@ -240,7 +241,9 @@ pub(super) async fn infer_column_types(
                 .is_some_and(|text| text.starts_with('#') || text.contains(char::is_numeric));
         }
     }
-    read_replaced_values(index, rows, &mut columns).await?;
+    let is_integer = |id: &str| id.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-');
+    let reads_ids = is_key_untyped && rows.accepted.iter().any(|row| is_integer(&row.id));
+    options.integer_ids = read_replaced_values(index, rows, &mut columns, reads_ids).await?;
     read_other_values(index, &mut columns).await?;
 
     for row in &rows.accepted {
@@ -298,15 +301,18 @@ fn find_max_depth(paths: &[&str]) -> usize {
     paths.iter().map(|path| path.matches('.').count()).max().unwrap_or(0)
 }
 
+/// With `reads_ids`, returns the ids of `rows` that are stored as integers.
 async fn read_replaced_values(
     index: &StoredIndex<'_>,
     rows: &Rows,
     columns: &mut BTreeMap<String, UntypedColumn<'_>>,
-) -> Result<()> {
+    reads_ids: bool,
+) -> Result<HashSet<String>> {
+    let mut integer_ids = HashSet::new();
     let names = Vec::from_iter(columns.keys().cloned());
     let names = Vec::from_iter(names.iter().map(String::as_str));
     let max_depth = find_max_depth(&names);
-    for page in rows.accepted.chunks(PAGE_LENGTH).take_while(|_| !names.is_empty()) {
+    for page in rows.accepted.chunks(PAGE_LENGTH).take_while(|_| reads_ids || !names.is_empty()) {
         for (id, document) in index.fetch_documents(&Vec::from_iter(page), &names).await? {
             visit_values(&document, "", max_depth, &mut |path, value| {
                 if let Some(column) = columns.get_mut(path)
@@ -316,9 +322,12 @@ async fn read_replaced_values(
                     column.replaced_kinds.insert(id.clone(), kind);
                 }
             });
+            if reads_ids && find_value(&document, &rows.primary_key).is_some_and(is_number) {
+                integer_ids.insert(id);
+            }
         }
     }
-    Ok(())
+    Ok(integer_ids)
 }
 
 /// For each column that replaces no value, or text that shows no type, reads the index until it has

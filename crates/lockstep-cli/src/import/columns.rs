@@ -104,6 +104,7 @@ pub(super) async fn read_matched_rows(
         let source = source.exclude_from_column_types(lines, untyped_columns, key_column)?;
         rows = read_again(rows, &source, &read_options)?;
     }
+    rows.convert_integer_ids(&read_options.integer_ids)?;
     Ok(rows)
 }
 

@@ -1,6 +1,6 @@
 //! The rows of an import, sorted into accepted and rejected ones.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_ingest::document::{RawField, infer_primary_key, iterate_fields, unescape_string};
@@ -42,6 +42,8 @@ pub(super) struct ReadOptions {
     pub rejected_lines: BTreeSet<usize>,
     /// The cause for each line that is invalid for the index.
     pub line_errors: BTreeMap<usize, String>,
+    /// The ids of an untyped key column that the index stores as integers.
+    pub integer_ids: HashSet<String>,
 }
 
 pub(super) struct Rows {
@@ -206,6 +208,21 @@ impl Rows {
             }
         }
         self.rejected.sort_by_key(|row| row.line);
+        Ok(())
+    }
+
+    /// Writes the `ids` as integers.
+    pub fn convert_integer_ids(&mut self, ids: &HashSet<String>) -> Result<()> {
+        for row in self.accepted.iter_mut().filter(|row| ids.contains(&row.id)) {
+            let mut output = vec![b'{'];
+            for field in iterate_fields(&row.document) {
+                let value = if field.name() == self.primary_key { &row.id } else { field.value };
+                RawField { value, ..field }.append_to(&mut output);
+            }
+            output.push(b'}');
+            self.is_modified |= output != row.document.as_bytes();
+            row.document = String::from_utf8(output)?;
+        }
         Ok(())
     }
 

@@ -24,7 +24,7 @@ async fn an_update_takes_its_types_from_the_values_that_it_replaces() -> Result<
     assert_eq!(
         update(1100, "id;list_price:number;price;mpn;active\n1100;1,50;1.049,00;0451;FALSE\n")
             .await?,
-        json!({"id": "1100", "mpn": "0451", "price": 1049.0, "active": false, "list_price": 1.5})
+        json!({"id": 1100, "mpn": "0451", "price": 1049.0, "active": false, "list_price": 1.5})
     );
     assert_eq!(update(1, "id,price\n1,2.50\n").await?["price"], 2.5);
     let flags = "--index late --update";
@@ -32,6 +32,27 @@ async fn an_update_takes_its_types_from_the_values_that_it_replaces() -> Result<
     shop.assert_refused("id,mpn\n2,45\n1101,46\n", flags, "--map 'mpn=mpn:string'").await?;
     shop.import("a.csv", "id,mpn\n2,0451\n", "--index late --update --map mpn=mpn:string").await?;
     assert_eq!(shop.client.get_json("/indexes/late/documents/2").await?["mpn"], "0451");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_update_keeps_the_type_of_each_id() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index late --update");
+    let build_parts = |ids: [Value; 3], price: u64| {
+        Value::from_iter(ids.map(|id| json!({"id": id, "price": price})))
+    };
+    let ids = [json!(-1), json!("2"), json!("A3")];
+    shop.store_documents("late", build_parts(ids.clone(), 1)).await?;
+    for (header, price, expected_ids) in [
+        ("id,price", 2, ids.clone()),
+        ("id,price:number", 3, ids),
+        ("id:string,price", 4, [json!("-1"), json!("2"), json!("A3")]),
+    ] {
+        shop.import("a.csv", &format!("{header}\n-1,{price}\n2,{price}\nA3,{price}\n"), flags)
+            .await?;
+        let documents = shop.client.get_json("/indexes/late/documents").await?;
+        assert_eq!(documents["results"], build_parts(expected_ids, price), "{header}");
+    }
     Ok(())
 }
 
@@ -315,7 +336,7 @@ async fn a_first_page_of_words_does_not_decide_the_type() -> Result<()> {
     };
     shop.store_documents("late", (0..3000).map(build_part).collect()).await?;
     shop.import("a.csv", "id,price,name\n0,12.5,Pad 5\n", flags).await?;
-    let expected = json!({"id": "0", "price": 12.5, "name": "Pad 5"});
+    let expected = json!({"id": 0, "price": 12.5, "name": "Pad 5"});
     assert_eq!(shop.client.get_json("/indexes/late/documents/0").await?, expected);
     shop.assert_refused("id,price\n1,#N/A\n", flags, "line 2: ").await
 }
