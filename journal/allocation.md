@@ -23,7 +23,7 @@ per search without the stacks and 473, 559 and 584 µs with them. That is too no
 the example does. Two earlier comparisons, 12% faster and 54% slower, measured each server in a
 different time window and were discarded.
 
-## Decision: plain mimalloc
+## The first decision: plain mimalloc
 
 The stacks were a second allocator in unsafe code, for a gain that no server measurement showed. The
 example later ran 20 times with each allocator in alternation, on 1.5 million documents and
@@ -66,3 +66,20 @@ each, swapping cores every 3 s. A core's speed varied by 20% meanwhile.
 | The per-thread stacks again, for search threads only | 7,984 against 8,200 (ten rounds) | No gain. The allocator's share of the profile fell from 10.1% to 5.9%, but the total, relative to the engine's kernels, by only 3% |
 
 The misses mostly move to the first write of a block. Fewer allocations are the remedy.
+
+## The stacks return
+
+Both rejections rested on measurements whose noise exceeded the gain. [Switching within one process](search-overheads.md#switching-within-one-process)
+resolves 0.5%, and the allocator was still 8-9% of a server's search threads. `lockstep-allocator` now has the stacks, as linked lists for the size
+classes of mimalloc, on the HTTP workers only.
+
+| Largest cached block | Time against plain mimalloc: the mix | Complete part numbers | Prefixes | Vehicle pages |
+| --- | --- | --- | --- | --- |
+| 1 KiB | 0.967 | 0.930 | 0.971 | 0.965 |
+| 8 KiB | 0.962 | 0.919 | 0.967 | 0.966 |
+| **64 KiB** | **0.957** | 0.912 | 0.962 | 0.966 |
+| 512 KiB | 0.950 | 0.911 | 0.962 | 0.952 |
+
+A worker keeps less than 2 MiB. With 512 KiB it would keep 7, for a gain in growing vectors of rows, which are now allocated once instead. A prototype with
+arrays and two classes for each doubling gave 0.959. These figures are from the engine in process, without profile-guided optimization. The gain in a
+server was not measured by itself.

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use harness::TestEngine;
+use lockstep_allocator::{CachingAllocator, enable_block_cache};
 use lockstep_bench::workload::{
     Catalog, Change, Mix, PRICE_INDEX_UID, Random, Revision, Schema, encode_id,
 };
@@ -19,10 +20,12 @@ use lockstep_search::*;
 use lockstep_types::{
     ApiError, IndexEngine, IndexOperation, MemoryBudget, WorkContext, WriteMethod,
 };
+use mimalloc::MiMalloc;
 use serde_json::{Value, json};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: the process has no other instance.
+static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(MiMalloc) };
 
 const WORST_CASE_COUNT: u64 = 21;
 
@@ -297,6 +300,7 @@ fn get_thread_cpu_time() -> Duration {
 }
 
 fn main() {
+    enable_block_cache();
     let options = Options::parse();
     lockstep_index::set_cache_budget(&MemoryBudget::new(options.memory_megabytes << 20));
     let catalog = &options.catalog;

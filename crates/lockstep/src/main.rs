@@ -9,10 +9,13 @@ mod serve;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use lockstep_allocator::CachingAllocator;
 use lockstep_cli::{backup, cluster, import, restore_index, secret, signal};
+use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: the process has no other instance.
+static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(MiMalloc) };
 
 /// A replicated search cluster that speaks the Meilisearch API.
 #[derive(Parser)]

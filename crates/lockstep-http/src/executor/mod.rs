@@ -196,6 +196,7 @@ impl Scheduler {
     }
 
     fn run_worker(&self, worker_index: usize) {
+        lockstep_allocator::enable_block_cache();
         let _context = self.runtime.enter();
         self.placements[worker_index].get_or_init(ThreadPlacement::for_current_thread);
         let mut state = self.state.lock();
