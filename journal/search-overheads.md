@@ -102,3 +102,45 @@ The storefront mix on one index of 3 million listings takes 1,210 µs in the eng
 In another run, requests 1,001-5,000 after the start took 1,930 µs. **A restarted node's caches are still cold**, and nothing was built for that
 or for a facet search on a unique attribute. Adding a filterable or sortable attribute that no document has now keeps the column sections,
 and rebuilds only the overlays. That was tested, but not timed.
+
+## Switching within one process
+
+On a loaded host, equal processes differ by 10-20%, which hid every gain of a few percent. So the variants below were compiled into one `time_searches`, and a
+global switch selected the next one every 1, 50 or 200 searches. Six processes, each on a core of its own, started the rotation at another variant, so
+every variant answered every request. Each process's times were divided by its total. Equal variants differed by 0.1-0.5%.
+
+The catalog had 24 million documents in 7 indexes of 1.5-8.5 million, after 1,200 update tasks, with two fifths of the memory budget. That approximates the
+index sizes and the cache of 60 million in 40. Each run had 40,000-50,000 untimed and 42,000-60,000 timed searches, on a Xeon with AVX-512.
+
+| Kind | Share of the searches | Share of the time | Largest parts, as shares of all time |
+| --- | --- | --- | --- |
+| Pages without text | 20% | 34% | Gathering and testing rows 17, binding filters 3, counting facets 4 |
+| Prefixes, typos and text with a vehicle | 48% | 44% | Matches to 1,000 10, lookups 9, top-k 8, the first 20 matches 5 (with the next two rows) |
+| Text with facets | 7% | 16% | Counts that are not cached 7 |
+| Part numbers | 25% | 6% | |
+
+| Change | Time against the mix without it | Verdict |
+| --- | --- | --- |
+| [A cache of freed blocks for each thread](allocation.md#the-stacks-return) | 0.957 | Kept |
+| The kept rows of each block become codes at once, in columns that are allocated once. Before, all kept rows were collected in a growing vector | 0.989; 0.97 for pages | Kept |
+| Flags of changed rows: in a vector pass of their own; prefetched into the level 1 cache; not prefetched | 1.001; 0.997; 0.996 | Noise |
+| Row prefetches: non-temporal; 40 rows ahead; 384 rows ahead | 1.016; 0.997; 0.994 | Noise or worse |
+| Bitmap probes prefetch into the level 2 cache; also 256 documents ahead | 1.003; 1.005 | Noise |
+| A filter's postings are intersected as sorted arrays, without a bitset; are prefetched | 0.998; 0.998 | Noise |
+| Numbers are found by an 8-ary search with prefetches | 0.996 | Noise |
+| A conjunction is not bound beyond a condition without matches | 0.998 | Noise |
+| The last three rows' changes to postings and binding, with 384 rows ahead | 0.990 | Not worth their code |
+| Cached facet counts rated 5 or 40 times as useful (separate processes) | No change against the other kinds | Their misses are first requests |
+| Searches run in order of their kind: each 20; each 200 | 0.978; 0.950 | Not built: a node has at most two admitted searches for each core |
+
+**What stands in the way.** These variants skip work and so give wrong answers, or break the memory budget. They bound what a redesign could gain.
+
+| Removed | Time | Why it stays |
+| --- | --- | --- |
+| Segments of up to 4,096 documents; of up to 100,000 | 0.957; 0.923 | They hold the latest writes |
+| Changed rows | 0.972 | They hold the latest prices |
+| The test for deleted documents | 0.971 | A coarser bitset would help only while under 0.5% of a segment is deleted |
+| The limit of the caches, doubled; multiplied by 7 (separate processes, against the kinds that use no cache) | About 0.94; 0.92 | The heap must stay within 3 GiB during a bulk task. Rows already take 97% of the cache |
+
+The wrong guess was that larger indexes would show one dominant cost. With vector kernels the profile is flat at this size too: the largest function, the
+gather of rows, has 9%, and runs at the core's memory bandwidth.

@@ -57,7 +57,7 @@ impl RowSet {
     }
 
     /// Returns the rows of those `ordinals` whose bits `retain` keeps, with `kept_lanes`. It reads
-    /// `tested_lanes`. Rows that it rejects never leave the level 1 cache.
+    /// `tested_lanes`. Only the codes of the kept rows leave the level 1 cache.
     pub fn gather_matches(
         segment: &SegmentView,
         ordinals: &[u32],
@@ -66,7 +66,10 @@ impl RowSet {
     ) -> Self {
         let (mut tested, mut kept) = (Self::default(), Self::default());
         tested.create_columns(segment, tested_lanes, ordinals.len().min(RowBlock::LENGTH));
-        let (mut kept_ordinals, mut rows) = (Vec::new(), Vec::new());
+        kept.create_columns(segment, kept_lanes, ordinals.len());
+        // `append_selected` reserves up to one vector beyond its output.
+        let mut kept_ordinals = Vec::with_capacity(ordinals.len() + 16);
+        // For each word, the rows of the block, and the kept rows that do not yet fill a chunk of 64.
         let mut words: [(Vec<u64>, Vec<u64>); MAX_WORD_COUNT] = Default::default();
         for positions in iterate_block_positions(ordinals.len()) {
             let mask = &mut [u64::MAX; RowBlock::MASK_LENGTH][..positions.len().div_ceil(64)];
@@ -81,22 +84,25 @@ impl RowSet {
                     tested.edit_column(lane).append_rows(block_rows);
                 }
             }
+            let is_last = positions.end == ordinals.len();
             let ordinals = &ordinals[positions];
             retain(&RowBlock { columns: &tested.columns, first_chunk: 0, ordinals }, mask);
             append_selected(ordinals, mask, &mut kept_ordinals);
             for (word, (block_rows, kept_rows)) in words.iter_mut().enumerate() {
                 if !block_rows.is_empty() && !kept_lanes.select_word(segment, word).is_empty() {
                     append_selected(block_rows, mask, kept_rows);
+                    let count = if is_last { kept_rows.len() } else { kept_rows.len() / 64 * 64 };
+                    for lane in kept_lanes.select_word(segment, word).iterate() {
+                        kept.edit_column(lane).append_rows(&kept_rows[..count]);
+                    }
+                    kept_rows.drain(..count);
                 }
             }
         }
         kept.ordinals = kept_ordinals.into();
-        kept.create_columns(segment, kept_lanes, kept.ordinals.len());
-        for (word, (_, kept_rows)) in words.iter().enumerate() {
-            let lanes = kept_lanes.select_word(segment, word);
-            match kept_rows.is_empty() {
-                true => kept.fill_columns(segment, word, lanes, &mut rows),
-                false => lanes.iterate().for_each(|it| kept.edit_column(it).append_rows(kept_rows)),
+        for (word, (block_rows, _)) in words.iter_mut().enumerate() {
+            if block_rows.is_empty() {
+                kept.fill_columns(segment, word, kept_lanes.select_word(segment, word), block_rows);
             }
         }
         kept
