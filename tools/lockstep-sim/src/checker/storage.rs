@@ -20,6 +20,8 @@ pub struct StorageHistory {
     floor: Option<AppliedPosition>,
     shard_floors: BTreeMap<ShardId, BatchUid>,
     shard_members: BTreeMap<ShardId, BTreeSet<String>>,
+    /// The hosts of each shard that counted toward its majority at the last check.
+    counted_hosts: BTreeMap<ShardId, Vec<usize>>,
     /// Whether a member has asked for another shard than the first.
     has_shard_request: bool,
     /// By file path.
@@ -119,6 +121,8 @@ fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) 
     let floors = state.list_shards().filter_map(|id| Some((id, state.get_shard_floor(id)?)));
     let floors = BTreeMap::from_iter(floors.filter(|_| state.is_sharded()));
     let previous_floors = std::mem::replace(&mut checker.storage.shard_floors, floors.clone());
+    let members = state.list_shards().map(|id| (id, list_counted_hosts(state, id, hosts)));
+    let previous_members = std::mem::replace(&mut checker.storage.counted_hosts, members.collect());
     if floors == previous_floors {
         return;
     }
@@ -128,11 +132,14 @@ fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) 
             let position = find_durable_checkpoint(&host.disk.lock_image());
             host.was_damaged || position.is_some_and(|position| position.batch_uid >= floor)
         };
-        let members = list_counted_hosts(state, shard, hosts);
-        let holder_count = members.iter().filter(|host| has_checkpoint(host)).count();
+        let is_majority = |indexes: &Vec<usize>| {
+            indexes.iter().filter(|it| has_checkpoint(&hosts[**it])).count() > indexes.len() / 2
+        };
+        // One step can apply the floor and then the admission of an empty member.
+        let member_sets = [checker.storage.counted_hosts.get(&shard), previous_members.get(&shard)];
         let is_stored = match shard {
             FIRST_SHARD => holds_on_majority(checker, hosts, has_checkpoint),
-            _ => holder_count > members.len() / 2,
+            _ => member_sets.into_iter().flatten().any(is_majority),
         };
         assert!(is_stored, "I8: no majority of shard {shard} has a checkpoint of batch {floor}");
     }
@@ -149,12 +156,12 @@ fn check_shard_floors(checker: &mut Checker, state: &TaskState, hosts: &[Host]) 
     }
 }
 
-/// Returns the members of `shard` without the spares that still wait to replace one.
-fn list_counted_hosts<'a>(state: &TaskState, shard: ShardId, hosts: &'a [Host]) -> Vec<&'a Host> {
+/// Returns the host indexes of `shard` without the spares that still wait to replace a member.
+fn list_counted_hosts(state: &TaskState, shard: ShardId, hosts: &[Host]) -> Vec<usize> {
     let ids = state.list_counted_node_ids(shard);
     let names = ids.iter().filter_map(|id| Some(&state.get_member_record(*id)?.name));
     let names = BTreeSet::from_iter(names);
-    hosts.iter().filter(|host| names.contains(&host.config.name)).collect()
+    hosts.iter().filter(|host| names.contains(&host.config.name)).map(|host| host.index).collect()
 }
 
 /// A removal leaves a shard as many copies of its data as it had, or at least two.
