@@ -9,6 +9,7 @@
 //! A run uses one thread and no real time, so a seed reproduces it exactly.
 
 mod checker;
+mod client_writes;
 mod config;
 mod engine;
 mod environment;
@@ -17,6 +18,7 @@ mod host;
 #[cfg(test)]
 mod index_storage;
 mod lost_hosts;
+mod model_data;
 mod model_search;
 mod run;
 #[cfg(test)]

@@ -9,12 +9,13 @@ use lockstep_tasks::FIRST_SHARD;
 use lockstep_types::ShardId;
 
 use crate::RunSummary;
+use crate::client_writes::start_request;
 use crate::config::PAYLOAD_DIRECTORY;
 use crate::faults::FaultInjector;
 use crate::lost_hosts::ZONES;
 use crate::sharded_workload::{create_index_creation, start_random_split};
 use crate::simulation::Simulation;
-use crate::workload::{Workload, start_request};
+use crate::workload::Workload;
 
 const FAULT_PERIOD: Duration = Duration::from_secs(25);
 const SHARDED_FAULT_PERIOD: Duration = Duration::from_secs(35);

@@ -14,7 +14,7 @@ use lockstep_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{INVALID_INDEX, PANICKING_INDEX, Record, compute_hash, encode_value};
+use crate::model_data::{INVALID_INDEX, PANICKING_INDEX, Record, compute_hash, encode_value};
 
 pub const STOCK_INDEX_PREFIX: &str = "stock-";
 const COUNTER_COUNT: u8 = 6;

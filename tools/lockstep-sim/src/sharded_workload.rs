@@ -6,13 +6,13 @@ use lockstep_cluster::{ClusterConfig, TaskRequest};
 use lockstep_tasks::{FIRST_SHARD, SplitRequest, TaskOperation, TaskState};
 use lockstep_types::{IndexOperation, IndexSwap, ShardId};
 
+use crate::client_writes::{create_document_write, start_request};
 use crate::config::{create_peers, format_host_name};
-use crate::engine::VALID_INDEX;
 use crate::environment::SeededRandom;
 use crate::host::Host;
+use crate::model_data::VALID_INDEX;
 use crate::shard_model::STOCK_INDEX_PREFIX;
 use crate::simulation::Simulation;
-use crate::workload::{create_document_write, start_request};
 
 const STOCK_INDEX_COUNT: u64 = 4;
 

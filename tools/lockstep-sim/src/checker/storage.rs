@@ -10,8 +10,9 @@ use lockstep_types::{
 
 use super::Checker;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, TASK_DIRECTORY};
-use crate::engine::{PAYLOAD_MARKER, compute_hash, find_durable_checkpoint};
+use crate::engine::find_durable_checkpoint;
 use crate::host::Host;
+use crate::model_data::{PAYLOAD_MARKER, compute_hash};
 
 #[derive(Default)]
 pub struct StorageHistory {

@@ -7,7 +7,7 @@ use lockstep_types::{Digest, IndexOperation, TaskUid, TimestampMicros};
 
 use super::Checker;
 use super::order::check_write_order;
-use crate::engine::{INVALID_INDEX, PANICKING_INDEX, Record};
+use crate::model_data::{INVALID_INDEX, PANICKING_INDEX, Record};
 use crate::shard_model::{Stocks, combine_digests, extend_record_digest};
 
 /// What a task must do to the index, derived from the client's request.

@@ -9,8 +9,8 @@ use lockstep_types::{ApiError, Digest, ErrorCode, IndexOperation, TaskUid};
 
 use super::Checker;
 use super::tasks::ExpectedTask;
-use crate::engine::{compute_hash, parse_document_id};
 use crate::environment::SeededRandom;
+use crate::model_data::{compute_hash, parse_document_id};
 
 /// Arrivals at most this far apart are simultaneous (docs/api.md).
 const MAX_CONCURRENT_INTERVAL: Duration = Duration::from_millis(25);

@@ -1,13 +1,15 @@
 //! Simulated implementations of the runtime interfaces.
 
 mod disk;
+mod disk_image;
 mod network;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use disk::{DiskImage, SimulatedDisk};
+pub use disk::SimulatedDisk;
+pub use disk_image::DiskImage;
 use futures::future::{BoxFuture, FutureExt};
 use lockstep_runtime::{BlockingExecutor, Clock, Priority, Random};
 use lockstep_types::TimestampMicros;

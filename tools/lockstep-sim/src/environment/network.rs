@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{SeededRandom, SimulatedDisk};
-use crate::engine::PAYLOAD_MARKER;
+use crate::model_data::PAYLOAD_MARKER;
 
 /// The longest delay of a message, and of the error that reports its loss.
 const MAX_DELAY_MILLIS: u64 = 2500;

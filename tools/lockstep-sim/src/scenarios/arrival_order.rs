@@ -11,8 +11,8 @@ use lockstep_types::{ErrorCode, IndexOperation};
 use super::client_operations::{Response, SMALL_BYTES, create_request};
 use super::{HOST_COUNT, LEASE_DURATION, WRITE_DURATION, list_links, run_cluster, run_scenario};
 use crate::checker::Write;
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::VALID_INDEX;
 
 const FEED_BYTES: usize = 300_000;
 

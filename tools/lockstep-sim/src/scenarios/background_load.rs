@@ -9,10 +9,11 @@ use lockstep_types::TaskUid;
 use super::client_operations::Response;
 use super::*;
 use crate::checker::Write;
-use crate::engine::PAYLOAD_MARKER;
+use crate::client_writes::create_document_write;
 use crate::environment::DiskImage;
+use crate::model_data::PAYLOAD_MARKER;
 use crate::run::check_convergence;
-use crate::workload::{Workload, create_document_write};
+use crate::workload::Workload;
 
 /// About 20 of them are writes.
 const OPERATIONS_PER_SECOND: f64 = 32.0;

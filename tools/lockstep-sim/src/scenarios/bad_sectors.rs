@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::client_operations::create_request;
 use super::*;
+use crate::client_writes::create_document_write;
 use crate::config::{PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH};
-use crate::engine::{PreparationFault, compute_hash};
-use crate::workload::{VALID_INDEX, create_document_write};
+use crate::engine::PreparationFault;
+use crate::model_data::{VALID_INDEX, compute_hash};
 
 const STORE_PATHS: [&str; 2] = ["/data/raft/log.redb", "/data/tasks/state.redb"];
 const ALL_HOSTS: [usize; 3] = [0, 1, 2];

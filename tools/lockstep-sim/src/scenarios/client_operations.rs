@@ -13,11 +13,11 @@ use lockstep_tasks::{TaskOperation, TaskSummary};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 
 use crate::checker::Write;
-use crate::engine::PAYLOAD_MARKER;
+use crate::client_writes::create_document_write;
+use crate::model_data::{PAYLOAD_MARKER, VALID_INDEX};
 use crate::model_search::{Answer, SearchResult};
 use crate::searches::start_search;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
 pub(super) const SMALL_BYTES: usize = 20;
 

@@ -152,7 +152,7 @@ fn large_deletion_may_use_the_reserve() {
         }
         let response = simulation.send_request(0, create_request(), 1, BODY_BYTES);
         assert_eq!(simulation.wait_for_uid(&response), Err(ErrorCode::NoSpaceLeftOnDevice));
-        let index_uid = crate::workload::VALID_INDEX.into();
+        let index_uid = crate::model_data::VALID_INDEX.into();
         let operation = IndexOperation::DeleteDocumentsById { index_uid, version: None };
         let request = TaskRequest::new(TaskOperation::Index(operation));
         let response = simulation.send_request(0, request, 1, BODY_BYTES);

@@ -7,10 +7,11 @@ use lockstep_cluster::TaskRequest;
 use lockstep_types::TaskUid;
 
 use super::run_cluster;
+use crate::client_writes::create_document_write;
 use crate::config::format_host_name;
 use crate::environment::DiskImage;
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
 impl Simulation {
     fn register_task(&mut self, index: usize) -> TaskUid {

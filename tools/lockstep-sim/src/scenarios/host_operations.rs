@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 
 use super::{SMALL_BODY_BYTES, WAIT_TIMEOUT, WRITE_DURATION};
 use crate::checker::Write;
+use crate::client_writes::create_document_write;
 use crate::config::{INDEX_DIRECTORY, RUNTIME_DIRECTORY, create_peers, format_host_name};
 use crate::engine::{IndexFault, find_durable_checkpoint};
 use crate::environment::DiskImage;
 use crate::host::{Host, Outage, Process, STEP_DURATION};
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
 impl Simulation {
     /// Returns the time until `condition` holds.

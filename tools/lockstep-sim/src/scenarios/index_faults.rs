@@ -3,7 +3,8 @@
 use lockstep_cluster::replica::ApplierPhase;
 
 use super::*;
-use crate::engine::{IndexFault, compute_hash};
+use crate::engine::IndexFault;
+use crate::model_data::compute_hash;
 
 #[test]
 fn errors_on_all_replicas_withdraw_no_state() {

@@ -9,8 +9,8 @@ use lockstep_types::{ErrorCode, IndexOperation};
 use super::client_operations::{Response, SMALL_BYTES, create_request};
 use super::{LEASE_DURATION, WRITE_DURATION, run_cluster};
 use crate::engine::IndexFault;
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::VALID_INDEX;
 
 /// The bound of a degraded leader's handover in the manual.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(10);

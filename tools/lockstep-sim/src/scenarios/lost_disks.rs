@@ -5,7 +5,7 @@ use lockstep_cluster::TaskRequest;
 use lockstep_types::ErrorCode;
 
 use super::*;
-use crate::workload::create_document_write;
+use crate::client_writes::create_document_write;
 
 const UNVERIFIED_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 
 use super::client_operations::{SMALL_BYTES, create_request, submit_admitted_write};
 use super::{LEASE_DURATION, WRITE_DURATION, run_cluster};
+use crate::client_writes::create_document_write;
 use crate::host::STEP_DURATION;
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
 /// Writes per second.
 const CAPACITY: u32 = 200;

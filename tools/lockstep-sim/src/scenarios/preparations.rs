@@ -9,9 +9,10 @@ use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
 use super::client_operations::{SMALL_BYTES, create_request};
 use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
 use crate::checker::Write;
+use crate::client_writes::create_document_write;
 use crate::engine::PreparationFault;
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::{VALID_INDEX, create_document_write};
 
 const MEDIUM_BYTES: usize = 100 << 10;
 const LARGE_BYTES: usize = 8 << 20;

@@ -9,8 +9,8 @@ use lockstep_types::{ErrorCode, IndexOperation};
 use super::client_operations::{Response, SMALL_BYTES, create_request};
 use super::queue_order::CLOCK_DRIFT;
 use super::{HOST_COUNT, LEASE_DURATION, run_scenario};
+use crate::model_data::VALID_INDEX;
 use crate::simulation::Simulation;
-use crate::workload::VALID_INDEX;
 
 impl Simulation {
     /// Queues a feed of the document 1 that is processed for `lease_count` lease periods.

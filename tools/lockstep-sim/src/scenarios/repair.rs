@@ -8,11 +8,11 @@ use lockstep_types::{ErrorCode, ShardId};
 
 use super::client_operations::SMALL_BYTES;
 use super::run_configured_cluster;
+use crate::client_writes::{create_document_write, start_request};
 use crate::environment::parse_host_index;
 use crate::lost_hosts::ZONES;
 use crate::sharded_workload::create_index_creation;
 use crate::simulation::Simulation;
-use crate::workload::{create_document_write, start_request};
 
 const TIMEOUT: Duration = Duration::from_secs(8);
 const SHARD_INDEX: &str = "stock-1";

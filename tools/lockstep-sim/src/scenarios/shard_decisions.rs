@@ -11,10 +11,11 @@ use lockstep_types::{Digest, ErrorCode, ShardId, TaskUid};
 use super::background_load::create_body;
 use super::client_operations::Response;
 use super::*;
+use crate::client_writes::create_document_write;
 use crate::config::PAYLOAD_DIRECTORY;
-use crate::engine::{IndexFault, PANICKING_INDEX};
+use crate::engine::IndexFault;
+use crate::model_data::PANICKING_INDEX;
 use crate::sharded_workload::create_index_creation;
-use crate::workload::create_document_write;
 
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
 const MEDIUM_BODY_BYTES: usize = 100 << 10;

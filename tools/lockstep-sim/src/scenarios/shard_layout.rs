@@ -9,10 +9,10 @@ use lockstep_types::{ErrorCode, ShardId};
 use super::client_operations::SMALL_BYTES;
 use super::{run_cluster, run_configured_cluster};
 use crate::checker::Write;
+use crate::client_writes::create_document_write;
 use crate::config::format_host_name;
 use crate::sharded_workload::create_index_creation;
 use crate::simulation::Simulation;
-use crate::workload::create_document_write;
 
 const VOTER_COUNT: usize = 3;
 /// The hosts of the first shard that a scenario adds.

@@ -3,7 +3,7 @@
 use lockstep_tasks::{TaskFilter, TaskOperation};
 
 use super::*;
-use crate::workload::start_write;
+use crate::client_writes::start_write;
 
 const DAY_MICROS: i64 = 86_400_000_000;
 

@@ -4,6 +4,8 @@
 //! they may stop or isolate every node at once. Faults that lose synced data (*damage*) affect at
 //! most a minority of the voters until those have recovered, which is what the cluster tolerates.
 
+mod targets;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,16 +14,20 @@ use lockstep_runtime::Random;
 use lockstep_tasks::FIRST_SHARD;
 use lockstep_types::ShardId;
 use strum::VariantArray;
+use targets::{
+    add_host, choose_target, create_partition, is_silent_for_leader, resume_host,
+    wait_until_verified,
+};
 
 use crate::checker::has_recovered;
 use crate::config::{
     INDEX_DIRECTORY, PAYLOAD_DIRECTORY, PAYLOAD_JOURNAL_PATH, RAFT_DIRECTORY, RUNTIME_DIRECTORY,
-    TASK_DIRECTORY, create_peers, format_host_name,
+    TASK_DIRECTORY, format_host_name,
 };
-use crate::engine::compute_hash;
 use crate::environment::{DiskImage, LinkConditions, SeededRandom};
-use crate::host::{Host, NORMAL_JOB_MILLIS, Outage, Process, STEP_DURATION};
+use crate::host::{Host, NORMAL_JOB_MILLIS, Outage};
 use crate::lost_hosts::ZONES;
+use crate::model_data::compute_hash;
 use crate::simulation::Simulation;
 
 const MAX_HOST_COUNT: usize = 7;
@@ -30,7 +36,6 @@ const MAX_REPAIR_HOST_COUNT: usize = 16;
 const MIN_VOTER_COUNT: usize = 3;
 /// Two clocks then differ by at most 8.3%. Leases allow for 10%.
 const MAX_CLOCK_DRIFT: f64 = 0.04;
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 const DAY_MICROS: i64 = 86_400_000_000;
 
 #[derive(
@@ -465,26 +470,6 @@ impl FaultInjector {
     }
 }
 
-fn resume_host(host: &mut Host, now: Duration) {
-    // Timers must not advance by more than the shortened pause has lasted.
-    if let Some(process) = &mut host.process {
-        let remaining_pause = host.resume_at.saturating_sub(now);
-        process.skipped_time = process.skipped_time.saturating_sub(remaining_pause);
-    }
-    host.resume_at = now;
-}
-
-fn wait_until_verified(simulation: &mut Simulation, host_indexes: BTreeSet<usize>) {
-    let is_verified = |host: &Host| {
-        host.get_node().is_some_and(|node| node.consensus().get_quorum_status().is_verified)
-    };
-    let deadline = simulation.now + VERIFICATION_TIMEOUT;
-    while !host_indexes.iter().all(|index| is_verified(&simulation.hosts[*index])) {
-        assert!(simulation.now < deadline, "liveness: a disk is unverified after healing");
-        simulation.run_steps(STEP_DURATION, |_| {});
-    }
-}
-
 fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
     let host = &simulation.hosts[index];
     match (fault, &host.process) {
@@ -504,63 +489,4 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
         _ => return,
     }
     tracing::info!(?fault, host = host.config.name, "fault ends");
-}
-
-/// Whether a fault can keep the host `index` from answering the newest leader in time.
-fn is_silent_for_leader(simulation: &Simulation, index: usize) -> bool {
-    let get_term = |host: &Host| host.get_node()?.consensus().get_view().get_leading_term();
-    let leaders = simulation.hosts.iter().filter_map(|host| Some((get_term(host)?, host.index)));
-    let Some((_, leader)) = leaders.max() else { return false };
-    let (host, router) = (&simulation.hosts[index], simulation.router.lock());
-    let is_slow = |process: &Process| *process.executor.max_job_millis.lock() > NORMAL_JOB_MILLIS;
-    simulation.now < host.resume_at
-        || host.get_node().is_none()
-        || host.process.as_ref().is_some_and(is_slow)
-        || [(leader, index), (index, leader)].iter().any(|link| router.blocked_links.contains(link))
-}
-
-/// Prefers the leader, whose failures exercise the most code.
-fn choose_target(simulation: &Simulation) -> usize {
-    let get_term = |host: &&Host| host.get_node()?.consensus().get_view().get_leading_term();
-    let leader = simulation.list_members().max_by_key(get_term);
-    let leader = leader.filter(|_| simulation.random.sample_bool(0.3));
-    leader.unwrap_or_else(|| simulation.choose_member()).index
-}
-
-/// Replaces the partition with a two-way, a one-way or a partial one.
-fn create_partition(simulation: &Simulation, target_index: usize) {
-    let (random, indexes) = (&simulation.random, 0..simulation.hosts.len());
-    let (side, other_side): (Vec<_>, Vec<_>) =
-        indexes.partition(|index| *index == target_index || random.sample_bool(0.2));
-    let (blocks_outgoing, blocks_incoming) =
-        random.choose_item(&[(true, true), (true, true), (true, false), (false, true)]);
-    let link_probability = random.choose_item(&[1.0, 1.0, 0.6]);
-    let links = &mut simulation.router.lock().blocked_links;
-    links.clear();
-    for &inner in &side {
-        for &outer in other_side.iter().filter(|_| random.sample_bool(link_probability)) {
-            links.extend(blocks_outgoing.then_some((inner, outer)));
-            links.extend(blocks_incoming.then_some((outer, inner)));
-        }
-    }
-    tracing::info!(?links, "links blocked");
-}
-
-fn add_host(simulation: &mut Simulation, max_host_count: usize) -> Option<()> {
-    let index = Some(simulation.hosts.len()).filter(|index| *index < max_host_count)?;
-    let config = ClusterConfig {
-        name: format_host_name(index),
-        peers: create_peers([index]),
-        is_voting: simulation.random.sample_bool(0.8),
-        ..simulation.base_config.clone()
-    };
-    // Growth requires `--join` on the founders (I10), from their next start on.
-    (!simulation.checker.lock().list_voter_hosts().is_empty()).then_some(())?;
-    simulation.hosts.push(Host::new(index, config, simulation.now));
-    simulation.hosts[index].clock.advance_time(simulation.now);
-    for host in &mut simulation.hosts {
-        let others = (0..=index).filter(|other| *other != host.index);
-        host.config.join_addresses = others.map(format_host_name).collect();
-    }
-    Some(())
 }

@@ -4,47 +4,38 @@
 //! task, or a wrong payload or timestamp, changes both the state and its digest. Records are
 //! stored in content-addressed files, which makes snapshot transfers incremental.
 
+mod controls;
+mod faults;
+mod files;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
+pub use faults::{IndexFault, PreparationFault, ReadFault};
+pub use files::find_durable_checkpoint;
+use files::{
+    FALLBACK_PATH, MANIFEST_PATH, decode_manifest, encode_manifest, get_download_path,
+    get_file_path,
+};
 use lockstep_runtime::{Disk, OpenMode, PageErrorCounter};
 use lockstep_types::{
     ApiError, AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint,
     Digest, EngineError, ErrorCode, IndexEngine, IndexFile, IndexOperation, ShardContext, ShardId,
-    ShardReport, TaskOutcome, TimestampMicros, Verdict, VerifiedPayload, WriteSet,
+    ShardReport, TaskOutcome, Verdict, VerifiedPayload, WriteSet,
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::config::INDEX_DIRECTORY;
-use crate::environment::{DiskImage, SimulatedDisk};
+use crate::environment::SimulatedDisk;
+use crate::model_data::{
+    INVALID_INDEX, PANICKING_INDEX, Record, VALID_INDEX, compute_hash, encode_value,
+    parse_document_id,
+};
 use crate::shard_model::{ShardState, combine_reports};
 
-pub const VALID_INDEX: &str = "parts";
-/// A task for this index panics on every replica, until an operator fails it.
-pub const PANICKING_INDEX: &str = "panicking";
-/// A task for this index fails with an error that its input causes.
-pub const INVALID_INDEX: &str = "invalid";
-/// Every request body contains this text.
-pub const PAYLOAD_MARKER: &str = "<document>";
 const RECORDS_PER_FILE: usize = 16;
-const MANIFEST_PATH: &str = "/data/indexes/manifest";
-const FALLBACK_PATH: &str = "/data/indexes/fallback";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    pub enqueued_at: TimestampMicros,
-    /// The hash of the payload bytes. `None` if the task has no payload or had no effect.
-    pub content: Option<Digest>,
-}
-
-impl Record {
-    pub fn extend_digest(&self, digest: Digest) -> Digest {
-        compute_hash(&encode_value(&(digest, self)))
-    }
-}
 
 /// A published index state. The index of a record is its task uid.
 #[derive(Clone, Default)]
@@ -60,45 +51,6 @@ impl Version {
         let create_state = || ShardState::from_unsharded(self.position, VALID_INDEX);
         self.shard_state.clone().unwrap_or_else(create_state)
     }
-}
-
-/// What happens to every search on one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReadFault {
-    Backlog,
-    Overload,
-    Panic,
-}
-
-/// A lasting fault of one node's index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IndexFault {
-    PanickingBatches,
-    CorruptBatches,
-    /// Every report fails with an I/O error, while decided batches apply.
-    FailingReports,
-    UnreadableFiles,
-    NewerFormat,
-    WrongScrubDigest,
-    /// Every file is intact, and only recomputing the digest shows it.
-    WrongDocuments,
-    /// Ends when a checkpoint is installed.
-    WrongPostings,
-}
-
-#[derive(Clone, Copy)]
-#[cfg_attr(not(test), expect(dead_code, reason = "only scenarios inject these"))]
-pub enum PreparationFault {
-    DiskFull,
-    Bug,
-    UnreadablePage,
-}
-
-/// A body writes one of three documents, selected by the number behind its first marker.
-pub fn parse_document_id(body: &[u8]) -> Option<u64> {
-    let rest = body.strip_prefix(PAYLOAD_MARKER.as_bytes())?;
-    let digits = rest.iter().take_while(|byte| byte.is_ascii_digit());
-    Some(digits.map(|digit| u64::from(digit - b'0')).sum::<u64>() % 3)
 }
 
 pub struct ModelEngine {
@@ -140,72 +92,6 @@ impl ModelEngine {
 
     pub fn get_version(&self) -> Option<Arc<Version>> {
         self.state.lock().version.clone()
-    }
-
-    /// A restore may since have replaced that version with an older one.
-    #[cfg(test)]
-    pub fn get_max_published_task_count(&self) -> u64 {
-        self.state.lock().max_published_task_count
-    }
-
-    /// Returns whether a snapshot was installed since the last call.
-    pub fn take_installation_flag(&self) -> bool {
-        std::mem::take(&mut self.state.lock().has_installed_snapshot)
-    }
-
-    pub fn inject_divergence(&self, wrong_content: Digest) {
-        self.state.lock().wrong_content = Some(wrong_content);
-    }
-
-    #[cfg(test)]
-    pub fn set_batches_stalled(&self, is_stalled: bool) {
-        self.state.lock().is_stalled = is_stalled;
-    }
-
-    #[cfg(test)]
-    pub fn are_large_merges_deferred(&self) -> bool {
-        self.state.lock().are_large_merges_deferred
-    }
-
-    pub fn set_read_fault(&self, fault: Option<ReadFault>) {
-        self.state.lock().read_fault = fault;
-    }
-
-    pub fn get_read_fault(&self) -> Option<ReadFault> {
-        self.state.lock().read_fault
-    }
-
-    #[cfg(test)]
-    pub fn set_installation_hook(&self, hook: impl FnOnce() + Send + 'static) {
-        self.state.lock().installation_hook = Some(Box::new(hook));
-    }
-
-    pub fn set_index_fault(&self, fault: Option<IndexFault>) {
-        self.state.lock().index_fault = fault;
-    }
-
-    pub fn has_index_fault(&self, fault: IndexFault) -> bool {
-        self.state.lock().index_fault == Some(fault)
-    }
-
-    /// Returns how often the committed checkpoint was loaded.
-    #[cfg(test)]
-    pub fn get_load_count(&self) -> u64 {
-        self.state.lock().load_count
-    }
-
-    #[cfg(test)]
-    pub fn get_panic_count(&self) -> u64 {
-        self.state.lock().panic_count
-    }
-
-    #[cfg(test)]
-    pub fn set_preparation_fault(&self, fault: Option<PreparationFault>) {
-        self.state.lock().preparation_fault = fault;
-    }
-
-    pub fn count_preparations(&self) -> usize {
-        self.state.lock().preparations.len()
     }
 
     fn unload_state(&self) {
@@ -593,43 +479,4 @@ impl IndexEngine for ModelEngine {
     fn set_large_merges_deferred(&self, deferred: bool) {
         self.state.lock().are_large_merges_deferred = deferred;
     }
-}
-
-/// Returns the position of the intact checkpoint that `image` keeps through any power loss.
-pub fn find_durable_checkpoint(image: &DiskImage) -> Option<AppliedPosition> {
-    let checkpoint = decode_manifest(image.get_durable_content(MANIFEST_PATH)?).ok()?;
-    let is_intact = |file: &IndexFile| {
-        let content = image.get_durable_content(&get_file_path(*file).to_string_lossy());
-        content.map(compute_hash) == Some(file.hash)
-    };
-    checkpoint.files.iter().all(is_intact).then_some(checkpoint.position)
-}
-
-pub fn compute_hash(content: &[u8]) -> Digest {
-    Digest(blake3::hash(content).into())
-}
-
-fn encode_manifest(checkpoint: &Checkpoint) -> Vec<u8> {
-    let body = lockstep_types::encoding::encode_tagged(checkpoint);
-    [&compute_hash(&body).0[..], &body].concat()
-}
-
-fn decode_manifest(manifest: &[u8]) -> Result<Checkpoint, EngineError> {
-    manifest
-        .split_first_chunk()
-        .filter(|(hash, body)| compute_hash(body).0 == **hash)
-        .and_then(|(_, body)| lockstep_types::encoding::decode_tagged(body).ok())
-        .ok_or_else(|| EngineError::Corrupt("the manifest is corrupt".into()))
-}
-
-pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("postcard supports the model's types")
-}
-
-fn get_file_path(file: IndexFile) -> PathBuf {
-    Path::new(INDEX_DIRECTORY).join(&blake3::Hash::from(file.hash.0).to_hex()[..16])
-}
-
-fn get_download_path(file: IndexFile) -> PathBuf {
-    get_file_path(file).with_extension("download")
 }
