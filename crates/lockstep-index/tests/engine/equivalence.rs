@@ -312,6 +312,12 @@ fn batches_of_cluster_version_2_keep_their_rules() {
     run_seeds(2);
 }
 
+/// A large payload has two unversioned rows of one id, and a later write has its `enqueuedAt` as a version.
+#[test]
+fn rows_of_cluster_version_2_share_their_time_in_seed_119() {
+    run_seed(119, 2, false);
+}
+
 #[test]
 fn keys_have_the_order_of_the_model_in_seed_1901() {
     run_seed(1901, ENGINE_VERSION, false);

@@ -254,8 +254,13 @@ impl ModelIndex {
             if self.versions.has_times != Some(false) {
                 writes.sort_by_key(|(_, version)| version.is_none());
             }
-            let mut is_applied = false;
+            let (mut is_applied, mut shared_time) = (false, None);
             for &(row, version) in writes.iter().filter(|_| !is_new || !skip_creation) {
+                if version.is_none() && (self.log.has_shared_time || full_feed.is_some()) {
+                    let assigned = self.select_version(id, None, time);
+                    shared_time = shared_time.or((assigned == (time, 0)).then_some(assigned));
+                }
+                let version = version.or(shared_time);
                 is_applied |= self.write_document(row, method, version, time);
             }
             let is_covered = |(filter, floor): (&Option<String>, &Version)| {
