@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::ClusterView;
 
 /// A shard takes writes with this many working members, or with all if it has fewer.
-const WRITE_MEMBER_COUNT: usize = 2;
+pub(crate) const WRITE_MEMBER_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "camelCase")]

@@ -6,6 +6,7 @@
 //! 3. Once the spare holds the data, the lost member is removed.
 //! 4. A removed member that returns rejoins under a new id (`membership/admission`). Once it holds the
 //!    data, its spare is removed. The spare rejoins in the same way, and erases its data.
+//! 5. A spare in a zone whose loss would stop writes is exchanged for an idle one of a better zone.
 //!
 //! Every step is one membership change, so the next leader continues a repair from the log alone.
 
@@ -24,7 +25,7 @@ use lockstep_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use self::plan::{Action, Candidate, Health, plan_repairs};
+use self::plan::{Action, Candidate, Health, list_successors, plan_repairs};
 use self::silence::SilenceMonitor;
 pub use self::status::{RepairStatus, Replacement, SilentMember};
 use crate::background_tasks::BackgroundTasks;
@@ -141,6 +142,7 @@ impl Repairer {
             !positions.insert((it.shard, it.record.get_position().0))
                 || it.health == Health::Lost
                 || (it.is_spare && it.record.assignment.is_none() && it.shard.is_some())
+                || !list_successors(it, &candidates).is_empty()
         });
         let shards = BTreeSet::from_iter(affected.flat_map(|it| [it.shard, None]));
         let log_index = self.node.consensus.get_applied().index;

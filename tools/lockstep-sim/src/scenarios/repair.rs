@@ -300,6 +300,44 @@ fn lost_zone_is_replaced_in_the_other_zones_until_it_returns() {
 }
 
 #[test]
+fn spares_leave_critical_zones_for_later_spares_also_as_the_leader() {
+    run_repair_scenario(3, |simulation, _, _| {
+        simulation.add_zoned_shard();
+        simulation.add_spares(&["a", "a"]);
+        let list_critical_zones = |simulation: &Simulation| {
+            let zones = simulation.get_status(0).critical_zones.into_iter();
+            Vec::from_iter(zones.map(|zone| (zone.name, zone.suspended_shards)))
+        };
+        simulation.lose_host(2);
+        simulation.wait_for_roles(&[0, 1, 6], &[3, 4, 5, 7]);
+        simulation.lose_host(5);
+        simulation.wait_for_roles(&[0, 1, 6], &[3, 4, 7]);
+        simulation.wait_until(|it| list_critical_zones(it) == [("a".into(), vec![0, 1])]);
+        simulation.call_node(0, async |node| node.transfer_leadership(Some("n6")).await).unwrap();
+
+        // A spare of zone b would only move the majority there.
+        simulation.add_spare(Some("b"));
+        simulation.wait_for_idle_spares(&[8]);
+        simulation.run_steps(TIMEOUT, |it| assert_eq!(it.get_status(8).shard, None));
+        (0..2).for_each(|_| _ = simulation.add_spare(Some("c")));
+        simulation.wait_until(|simulation| {
+            let voters = simulation.list_roles().map(|(voters, _)| voters.len());
+            assert!(voters.is_none_or(|count| count == 3), "{voters:?}");
+            assert!(simulation.list_shard_hosts(1).len() >= 3);
+            simulation.get_repair_status().idle_spares == ["n6", "n7", "n8"]
+        });
+        simulation.wait_for_idle_spares(&[6, 7, 8]);
+        let roles = simulation.list_roles();
+        simulation.run_steps(TIMEOUT, |it| assert_eq!(it.list_roles(), roles));
+        assert_eq!(list_critical_zones(simulation), []);
+
+        [0, 3, 6, 7].into_iter().for_each(|index| simulation.crash_host(index));
+        simulation.run_for_millis(2000);
+        assert_eq!(simulation.write_shard_index(1), Ok(()));
+    });
+}
+
+#[test]
 fn sole_survivor_refills_its_shard() {
     run_repair_scenario(3, |simulation, _, _| {
         simulation.add_zoned_shard();

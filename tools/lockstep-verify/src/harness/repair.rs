@@ -58,7 +58,8 @@ impl Cluster {
     }
 
     /// Waits until the members are as many fresh voters as founders, and otherwise idle spares, all of
-    /// which run. Returns the voters.
+    /// which run. With a running node in every zone, writes must also survive the loss of any zone.
+    /// Returns the voters.
     pub async fn wait_for_full_redundancy(&self) -> Result<Vec<usize>> {
         let nodes = Vec::from_iter(self.list_nodes().into_iter().filter(|it| self.is_running(*it)));
         let result = wait_until("the cluster has full redundancy", async || {
@@ -74,6 +75,9 @@ impl Cluster {
             let spares = status["repair"]["idleSpares"].as_array().map_or(0, Vec::len);
             let counts = [members.len(), voters.len(), voters.len() + spares];
             ensure!(counts == [nodes.len(), self.options.node_count, nodes.len()], "{status}");
+            let has_every_zone =
+                (0..ZONE_COUNT).all(|zone| nodes.iter().any(|node| self.get_zone(*node) == zone));
+            ensure!(!has_every_zone || status["criticalZones"][0].is_null(), "{status}");
             for &node in &voters {
                 self.get_client(node).get_json("/health/fresh").await?;
             }

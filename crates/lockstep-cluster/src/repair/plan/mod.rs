@@ -4,65 +4,19 @@
 //! A position needs one member. A voter, or a member that its shard needs, is removed only when
 //! another one holds the data.
 
+mod exchanges;
+mod model;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-use lockstep_tasks::{FAULT_TOLERANT_MEMBER_COUNT, FIRST_SHARD, MemberRecord};
+use lockstep_tasks::{FAULT_TOLERANT_MEMBER_COUNT, FIRST_SHARD};
 use lockstep_types::ShardId;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Health {
-    /// Silent for the replacement timeout.
-    Lost,
-    /// Silent for a shorter time.
-    Silent,
-    /// Answers, and is not known to be one of the next two.
-    Running,
-    /// A spare without index data.
-    Empty,
-    /// Fresh, with a checkpoint at or above the retention floor and every payload after it.
-    Holder,
-}
-
-/// All that the leader knows about one name.
-#[derive(Clone, Debug)]
-pub(super) struct Candidate {
-    pub record: MemberRecord,
-    pub shard: Option<ShardId>,
-    pub zone: Option<String>,
-    pub is_voter: bool,
-    pub is_spare: bool,
-    pub added_after_index: u64,
-    pub health: Health,
-}
-
-impl Candidate {
-    fn get_position(&self) -> &str {
-        self.record.get_position().0
-    }
-
-    fn is_lost(&self) -> bool {
-        self.health == Health::Lost
-    }
-
-    fn is_holder(&self) -> bool {
-        self.health == Health::Holder
-    }
-
-    /// Whether it was restarted with `--spare`, and so asks to leave its shard.
-    fn is_resigning(&self) -> bool {
-        self.is_spare && self.record.assignment.is_none()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Action {
-    Remove { name: String },
-    ReplaceVoter { name: String, successor: String },
-    Assign { spare: String, position: String, shard: ShardId },
-}
+pub(super) use self::exchanges::list_successors;
+use self::exchanges::{list_exchanges, plan_exchange_start};
+pub(super) use self::model::{Action, Candidate, Health};
 
 #[derive(Debug, Default)]
 pub(super) struct Plan {
@@ -81,9 +35,13 @@ struct Vacancy<'a> {
 }
 
 pub(super) fn plan_repairs(candidates: &[Candidate]) -> Plan {
-    let mut shards = BTreeMap::<_, Vec<_>>::new();
-    candidates.iter().for_each(|it| shards.entry(it.shard).or_default().push(it));
-    let spares = shards.remove(&None).unwrap_or_default();
+    let (exchanges, mut shards) = (list_exchanges(candidates), BTreeMap::<_, Vec<_>>::new());
+    for candidate in candidates {
+        if exchanges.iter().all(|it| it.successor.record.name != candidate.record.name) {
+            shards.entry(candidate.shard).or_default().push(candidate);
+        }
+    }
+    let mut spares = shards.remove(&None).unwrap_or_default();
     let (mut plan, mut vacancies) = (Plan::default(), Vec::new());
     for (shard, members) in shards.iter().filter_map(|(shard, it)| Some(((*shard)?, it))) {
         if shard == FIRST_SHARD {
@@ -94,6 +52,12 @@ pub(super) fn plan_repairs(candidates: &[Candidate]) -> Plan {
         }
     }
     spares.iter().filter(|spare| spare.is_lost()).for_each(|spare| plan.add_removal(spare));
+    spares.retain(|spare| spare.health == Health::Empty);
+    let lacks_spares = vacancies.len() > spares.len();
+    plan.actions.extend(exchanges.iter().filter_map(|exchange| exchange.plan_end(lacks_spares)));
+    if vacancies.is_empty() {
+        plan.actions.extend(candidates.iter().filter_map(|it| plan_exchange_start(it, candidates)));
+    }
     plan.add_assignments(vacancies, spares);
     plan
 }
@@ -107,7 +71,7 @@ fn rank_zone(successor: &Candidate, member: &Candidate, holders: &[&Candidate]) 
 
 impl Plan {
     fn add_removal(&mut self, member: &Candidate) {
-        self.actions.push(Action::Remove { name: member.record.name.clone() });
+        self.actions.push(Action::from_removal(member));
     }
 
     /// The promotion of an assigned spare removes the voter of its position (`membership/voters`).
@@ -214,7 +178,6 @@ impl Plan {
     /// The shard with the fewest holders is served first. A spare that shares the zone of a vacancy
     /// goes elsewhere only if no other is left.
     fn add_assignments(&mut self, mut vacancies: Vec<Vacancy>, mut spares: Vec<&Candidate>) {
-        spares.retain(|spare| spare.health == Health::Empty);
         vacancies.sort_by_key(|vacancy| vacancy.holders.len());
         for (index, Vacancy { member, shard, holders }) in vacancies.iter().enumerate() {
             spares.sort_by_key(|spare| {

@@ -1,6 +1,8 @@
+mod zones;
+
 use std::collections::BTreeSet;
 
-use lockstep_tasks::Assignment;
+use lockstep_tasks::{Assignment, MemberRecord};
 
 use super::*;
 
@@ -122,17 +124,4 @@ fn spare_goes_to_the_shard_with_the_fewest_holders_and_preferably_to_its_own_zon
     assert_eq!(list_assignments(&["c"]), ["c for a2"]);
     assert_eq!(list_assignments(&["c", "b", "a"]), ["a for a2", "c for c1"]);
     assert_eq!(list_assignments(&["c", "d"]), ["d for a2", "c for c1"]);
-}
-
-/// Known issue: see "The soak" in journal/repair.md.
-#[test]
-#[should_panic(expected = "zone b keeps a majority")]
-fn spare_in_a_zone_with_a_majority_of_the_voters_is_exchanged() {
-    let mut members = vec![create_member("idle", None, "a", Health::Empty)];
-    for (name, zone) in [("a1", "a"), ("b1", "b"), ("b2", "b"), ("spare", "b"), ("c1", "c")] {
-        let mut member = create_member(name, Some(FIRST_SHARD), zone, Health::Holder);
-        (member.is_voter, member.record.is_voting, member.is_spare) = (true, true, name == "spare");
-        members.push(member);
-    }
-    assert!(!plan_repairs(&members).actions.is_empty(), "zone b keeps a majority");
 }
