@@ -59,3 +59,29 @@ then 2.3 GiB instead of 1.2, which the first bulk task would have made 2.1, and 
 After the start purged within huge pages, a later load of 250 small indexes seemed to add 0.42-0.47 bytes of heap
 per byte of JSON instead of 0.13. The final heap was the same, and the initial one smaller. A node now also purges
 that finely 3 s after its heap has stopped growing, which gave 0.09-0.13, and 112-117 MiB instead of 174-200.
+
+## Pages of each thread
+
+In the [first soak](repair.md#the-first-soak), the median heap grew from 703 to 886 MiB in 41 minutes. We suspected the search caches, the task history and
+the change log. One node with the same 600,000 documents then ran cycles of 45 s, each with 700 searches a second, 900 tasks, a bulk task of 10 MB and a
+burst from 400 connections. The machine was overloaded. For the run on 14 cores, a patch summed mimalloc's pages with `mi_heap_visit_blocks` after each cycle.
+
+| MiB after cycle | 0 | 1 | 2 | 3 | 4 | 6 | 8 | 10 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `RssAnon` on 20 cores, with 156-182 threads | 338 | 945 | 1,490 | 1,567 | 1,589 | 1,724 | 1,725 | 1,737 | 1,752 |
+| Of that, the result cache, whose limit is 48 | 0 | 0 | 1 | 3 | 5 | 10 | 14 | 20 | 24 |
+| `RssAnon` on 14 cores, with 121-150 threads | 118 | 740 | 1,166 | 1,275 | 1,288 | 1,390 | | | |
+| Pages that belong to a size class | | 744 | 929 | 934 | 941 | 1,042 | | | |
+| Live blocks in them, during merges up to 180 | | 59 | 87 | 90 | 99 | 139 | | | |
+
+**A tenth of the heap is live.** Each thread keeps a page of 64 or 512 KiB for each size class that it has used, and inside huge pages all of it is resident.
+That is 6-8 MiB for each thread, and a node has up to about nine threads for each core. A thread gets its pages when it first does such work, and most
+threads of the HTTP executor run only under overload. So each burst adds some until all have run. The remaining 250-350 MiB are free pages, which a busy node
+[keeps on purpose](#keeping-free-memory-on-a-busy-node): the node on 20 cores returned 342-366 MiB after a minute without searches.
+
+The bound is therefore about 70 MiB for each core, on top of the live peak. The nodes of the first soak were not pinned, and so had the threads of
+the whole machine. Collecting a thread's pages before it sleeps should free most of them, and was not tried: it trades memory for page faults in the next burst.
+
+**Idempotency keys are bounded by time, not by bytes.** By their layout they take 25-45 bytes for each task, for an hour, or for 24 hours if the client
+sent the key. That is under 30 MB at 400 tasks a minute. A sustained 10,000 tasks a second would need about 1 GB, and over 30 GB with clients' keys.
+These figures are calculated, not measured. The task history ends at a million tasks, and the change log is mapped after each checkpoint.

@@ -53,10 +53,25 @@ checkpoint already counts. It also takes a new id, so that no logged checkpoint 
 or at all. They have the same flags and disks as at the first start, so no protocol can keep them from founding. The status names the voters that
 are affected one replacement ahead.
 
+**A spare leaves a critical zone.** The [first soak](#the-first-soak) ended with three of five voters in one zone, beside two idle spares in another. A lost
+spare returns as an idle one, so nothing undid a replacement that had been made in the wrong zone.
+
+| Option | Result |
+| --- | --- |
+| A lost spare takes its position back | Misses a host that is gone for good, and a spare that starts later |
+| Move each spare to the zone of its position's first member | That zone is not in the log, and may be gone |
+| Even out the zones whenever two differ by two members | Copies an index from 2, 2 and 1 voters to a fourth zone, which tolerates no further zone |
+| Move other members too | The removed member rejoins with its flags and takes its position back, forever |
+| **The same difference, if the zone's loss would stop writes** | The condition of `LockstepZoneCritical`. Each exchange lowers the sum of the zones' squared counts, so exchanges end |
+
+An exchange is an ordinary assignment, so it needs no new log entry. The planner recognizes it by the zones alone, and cancels it like any surplus
+spare once they no longer call for it. A model in `repair/plan/tests/zones.rs` tries every choice of spares for up to three shards. In 20,000 generated
+layouts, and as many with losses and returns, no zone stayed critical that the shard's own and the idle spares could relieve, and no step cost a position its copy.
+
 ## Not built
 
 - A surplus member of one shard does not move to another. The operator added it for that shard's searches.
-- A spare in the wrong zone is not exchanged when one of the right zone appears. That ended the soak below.
+- Two shards do not trade their spares, so an exchange needs an idle one.
 - Promotion prefers the zone with the fewest voters, but refuses no zone: every growth from three to five passes through four.
 
 ## Wrong guesses
@@ -65,6 +80,8 @@ are affected one replacement ahead.
   the missing voter by design. A spare cannot help, because it needs a leader. The simulated operator now follows the runbook.
 - An idle spare seemed irrelevant to `fail-task`. But a rebooted member is in doubt until it has attempted the batch, which a spare never does,
   so two of them blocked the command for good.
+- The zone model first assumed that only spares and lost members are removed. A spare that finishes its copy just after its member has returned
+  can be promoted over it. The member then rejoins and takes the position back, at no loss of redundancy.
 
 ## Measured
 
@@ -72,17 +89,12 @@ Three voters and a spare on one idle machine held 5.0 GB of index and served 1,0
 `--replace-after-ms 10000`, the spare was a voter 30.4 s after a follower was killed: 20 s for the copy, at 245 MB/s, which is the default limit
 of one source. That extrapolates to 100 s at 25 GB, beside the timeout. The searches' p99 over those 50 s was 22.7 ms. One run.
 
-## The soak
+## The first soak
 
 `lockstep-bench soak` ran with 600,000 documents, 300 searches a second and `--replace-after-ms 20000` on a loaded machine.
 **It failed after 41 minutes of the hour.** Until then, 53 rounds ended with full redundancy and no operator: 16 bursts, 15 lost hosts,
 7 lost zones, 7 slow leaders and 8 slow followers. A replacement took 22-33 s. The slowest acknowledgement of a burst took 4-30 s.
-From the first third to the last, the median heap grew from 703 to 886 MiB, which is unexplained, and the disk went from 715 to 691 MiB.
+From the first third to the last, the median heap grew from 703 to 886 MiB, which is [the allocator](heap.md#pages-of-each-thread), and the disk went from 715 to 691 MiB.
 The history was not checked, because the run had no final state.
 
-Three of the five voters had gathered in one zone, and the loss of that zone took the majority. Another zone had one voter and two idle
-spares. Two rules cause that: a lost spare that held a position returns as an idle one, and a spare in the wrong zone is not exchanged.
-The planner needs a rule that moves a position out of a zone with a majority of the voters. The expected failure is
-`spare_in_a_zone_with_a_majority_of_the_voters_is_exchanged`.
-
-A run of four minutes was stopped early, so the final checks of the command have never run.
+Three of the five voters had gathered in one zone, and the loss of that zone took the majority.
