@@ -56,3 +56,28 @@ the primary key `findmeid`, and `test_search_distinct` ranks by a word's positio
 The full suites were not repeated. The 9 JavaScript and 5 Python tests of search rules were run apart and pass, which gives the
 totals of 1,613 and 347. The 7 and 8 webhook tests pass once their `https://example.com` is replaced by a receiver on loopback, and
 are not counted.
+
+## The whole suites
+
+Both suites ran once on 02995a51, each against a follower of `lockstep dev --nodes 3` with `LOCKSTEP_ALLOWED_IP_NETWORKS=127.0.0.1/32`.
+Only addresses were edited: the webhooks' `https://example.com` became a receiver on loopback, and fixed loopback ports became those of the run.
+Unlike the earlier runs, these include the files of unsupported features, so the totals are not comparable with Meilisearch's 1,690 of 1,692 and 369 of 371.
+
+- `vitest run --exclude 'tests/{chat-workspace,chat-workspaces,multi_modal_search}.test.ts' -t "^(?!.*with '(openAi|rest|ollama)' source)"`
+  skips three files and six tests that name other hosts.
+- `pytest` skipped 21 of 412 tests for that reason: `test_multimodal.py`, `test_request_header_snapshots.py`, `test_is_healthy_bad_route`,
+  `test_client_timeout_set`, `test_meilisearch_communication_error_host`, `test_multi_search_with_network` and `test_{ollama,rest}_embedder_format`.
+
+| Result | JavaScript | Python |
+| --- | --- | --- |
+| Pass | 1,642 | 352 |
+| Of those: search rules; webhooks | 9 of 9; 7 of 7 | 5 of 5; 8 of 8 |
+| Refused as unsupported | 80 | 37 |
+| Refused in the file's setup (chat settings and foreign keys), which vitest reports as skipped | 33 | |
+| Deliberate differences: the primary key `findmeid`, and `test_search_distinct` | 2 | 1 |
+| `test_wait_for_task_interval_custom` | | 1 |
+
+Two refusals in each suite are for `inlineRule`, which the manual did not list as unsupported.
+
+The manual's JavaScript, Python and InstantSearch examples ran against the same build, the last in Node.js without a browser. The Go and Rust examples were not run again.
+Both commands of docs/import.md ran, and the second showed that `--update` from a CSV file stored the integer id `2` as `"2"`.

@@ -37,3 +37,22 @@ the server's CPU time in µs for each of 1,000 benchmark searches over HTTP: the
 
 One rule costs up to about 1.5 times the plain search. Nine runs on the small index under twice the load gave 1.3-1.5 for each kind,
 and 1.2 for the 200 rules that do not apply. Several weights in one query were not timed.
+
+## On 12 million documents
+
+[experiments/storefront/measure.py](../experiments/storefront/measure.py) sends the reference mix through HTTP to one node of 02995a51 (no PGO, no result cache), in
+blocks of 50 with and without the rule, and reads the server's CPU time. The load average was 90-160 on 32 cores. Each cell has the ratios of three rounds
+of 1,000 new searches, after one that warms the caches. A plain search took 220-570 µs on the small index, and 700-1,040 µs on the large one.
+
+| Rule that applies to every search | 100,000 documents | 12 million |
+| --- | --- | --- |
+| None on either side | 1.07, 1.07, 1.03 | 0.99, 1.04, 1.05 |
+| Hides 100 ids | 1.23, 1.24, 1.16 | 1.32, 1.33, 1.43 |
+| Pins 3 ids | 1.25, 1.26, 1.21 | **1.65, 1.80, 1.75** |
+| Boosts a brand with 10% of the documents | 1.28, 1.25, 1.29 | 1.45, 1.36, 1.41 |
+| The same, with `maxHits` 3 | 1.26, 1.24, 1.15 | **1.58**, 1.44, 1.49 |
+| Demotes `stock = 0` | 1.24, 1.35, 1.29 | 1.19, 1.37, 1.43 |
+| Boosts two brands and demotes `stock = 0` | **1.62, 1.58, 1.71** | **3.12, 2.66, 2.62** |
+
+Pins and several weights miss the target of 1.5. Neither was profiled. For each rule, the first page and the total of 60 and 48 searches
+equalled a model that reorders all plain matches. Searches with 50,000 matches or more were timed, but not checked.
