@@ -122,8 +122,9 @@ impl CatchUpTracker {
         (self.minimum, self.pace) = (None, None);
     }
 
-    /// Records a completed transfer round that lacked `download_bytes`.
+    /// Records a completed transfer round that lacked `download_bytes`, and starts a new period of replay.
     pub fn complete_round(&mut self, download_bytes: u64, config: &ReplicaConfig, now: Duration) {
+        self.restart_replay();
         let previous_bytes = self.previous_download_bytes.replace(download_bytes);
         if previous_bytes.is_none_or(|bytes| download_bytes < bytes.div_ceil(2)) {
             return;
@@ -157,6 +158,16 @@ mod tests {
             tracker.observe_backlog(backlog, &config, Duration::from_secs(seconds))
         });
         assert_eq!(results, [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn duration_of_a_transfer_does_not_count_as_replay() {
+        let (config, mut tracker) = (ReplicaConfig::default(), CatchUpTracker::default());
+        let create_backlog = |batch_count| Backlog { batch_count, payload_bytes: u64::MAX };
+        let installed_at = config.replay_progress_timeout * 2;
+        assert!(tracker.observe_backlog(create_backlog(10), &config, Duration::ZERO));
+        tracker.complete_round(1000, &config, installed_at);
+        assert!(tracker.observe_backlog(create_backlog(500), &config, installed_at));
     }
 
     #[test]
