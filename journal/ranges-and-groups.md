@@ -38,4 +38,24 @@ half between two processes, so these are rough. Microseconds of CPU are for the 
 
 `hitsPerGroup` misses the target where groups are large, because an exact total must test each of their documents. In the profile of the fourth
 row it is 55% of the search: postings take 29% of that, the filter and the live set 23%, sorting the ordinals 18%, ranking 11% and rendering 10%.
-Neither feature was timed on 12 million documents.
+
+## Through HTTP, on 12 million documents
+
+The method and the catalogs are those of the [search rules](search-rules.md#on-12-million-documents). Each cell has the ratios of the server's CPU time
+in three rounds. Both sides drop the mix's other facets.
+
+| Feature | Plain search | 100,000 offers | 12 million offers | Plain µs there |
+| --- | --- | --- | --- | --- |
+| Ten ranges | `facets: ["price"]` | 0.96, 0.98, 0.95 | 0.94, 0.93, 0.94 | 1,820-1,990 |
+| The same | No facet | 1.17, 1.16, 1.20 | 2.34, 2.43, 2.63 | 720-840 |
+| `hitsPerGroup: 3`, for a part's 1-11 offers | `distinct: "partId"` | 1.24, 1.33, 1.21 | 1.33, 1.36, 1.32 | 1,480-1,630 |
+| The same, for each price | `distinct: "price"` | 1.29, 1.22, 1.25 | **3.13, 3.12, 3.42** | 960-1,160 |
+| The same, for each brand | `distinct: "brand"` | **1.93, 1.89, 1.98** | **2.78, 2.79, 2.49** | 1,540-1,870 |
+
+On 12 million parts, the first two rows were 0.96-0.99 and 1.19-1.73. Ranges and a part's offers meet the target, and groups of thousands of documents miss it.
+
+For each row and index, 50-60 answers equalled a count or a grouping of all plain matches, of which there were under 50,000. The ranges of 242 filters with more
+matches equalled a scan of the 12 million generated parts.
+
+**A misleading first run** gave 1.05-1.08, 1.35-1.39 and 1.69-1.77 for the groups. It kept the mix's facets, which under `distinct` read every match, and had
+`maxTotalHits` 100,000, so the plain searches took 4-8 ms.

@@ -88,6 +88,10 @@ def set_rule(actions):
         run_task("PATCH", "/dynamic-search-rules/measured", {"actions": actions})
 
 
+def set_max_total_hits(count):
+    run_task("PATCH", f"{INDEX_PATH}/settings", {"pagination": {"maxTotalHits": count}})
+
+
 def read_cpu_micros():
     # The id that `clock_getcpuclockid` returns on Linux.
     return time.clock_gettime_ns(~options.pid << 3 | 2) / 1000
@@ -105,6 +109,7 @@ def wait_until_idle():
 def measure_cost(name, searches, plain=None, feature=None, actions=None):
     """Prints the mean CPU microseconds without and with the feature. Each round takes new searches."""
     cells = []
+    set_max_total_hits(1000)  # The default. Only the checks need more.
     for _ in range(ROUND_COUNT):
         micros = [0, 0]
         block_count = options.searches // BLOCK_SIZE
@@ -121,6 +126,7 @@ def measure_cost(name, searches, plain=None, feature=None, actions=None):
                 micros[side] += (read_cpu_micros() - before) / BLOCK_SIZE / block_count
         cells.append(f"{micros[0]:.0f} / {micros[1]:.0f} ({micros[1] / micros[0]:.2f})")
     set_rule(None)
+    set_max_total_hits(2 * MAX_CHECKED_MATCHES)
     print(f"{name:32}", "; ".join(cells), flush=True)
 
 
@@ -208,8 +214,9 @@ def measure_ranges(searches):
 
 def measure_groups(searches):
     for attribute in ["partId", "price", "brand"]:
-        name, feature = f"3 hits for each {attribute}", {"distinct": attribute, "hitsPerGroup": 3}
-        measure_cost(name, searches, {"distinct": attribute}, feature)
+        name, feature = f"3 hits for each {attribute}", {"distinct": attribute, "facets": [], "hitsPerGroup": 3}
+        # Facets under `distinct` read every match, which would hide the cost of the groups.
+        measure_cost(name, searches, {"distinct": attribute, "facets": []}, feature)
         comparisons = []
         for search, matches in sample_matches(searches):
             groups = collections.defaultdict(list)
@@ -226,9 +233,8 @@ def main():
         load_offers()
     wait_until_idle()
     connection.close()  # The wait can exceed the idle timeout. The next request reconnects.
-    run_task("PATCH", f"{INDEX_PATH}/settings", {"pagination": {"maxTotalHits": 2 * MAX_CHECKED_MATCHES}})
     set_rule(None)
-    search_count = 12 * (ROUND_COUNT * options.searches + options.checks)
+    search_count = 13 * (ROUND_COUNT * options.searches + options.checks)
     searches = map(json.loads, generate_json("--searches", str(search_count)).splitlines())
     measure_cost("equal searches on both sides", searches)
     for step, measure in [("rules", measure_rules), ("ranges", measure_ranges), ("groups", measure_groups)]:
