@@ -113,3 +113,25 @@ Merge threads kept their nice value at first. Beside 8 clients whose searches to
 thread of small merges ran for 0.2 s and waited 47 s in the kernel's run queue. After 40 small feeds on a loaded machine, an
 index had 39-42 segments on 2 cores, and 24 at normal priority. On 1 core it had 40 against 42, because a share
 then counted the time for which a job held a core.
+
+## At 60 million documents
+
+**The share stays 1/4.** 1/5 would give searches 7% more by the roofline, and the feed was visible earlier than on 7761dc8 at 24 million documents. At
+[60 million](main-job.md) it was later in two of three pairs, so it has no time to give up. Letting a feed yield while searches queue, within a bound on its
+delay, was not built: under a constant load the feed then ends at that bound, which is the same as a smaller share.
+
+Later steps of a run fail more searches at lower rates. To see why, 02995a51 served one index of 12 million documents on 4 cores of a busy Xeon, in five steps
+of 3,200 searches/s with a 300 MB feed each. This is one run, and every search of it reads the index that gets the feeds.
+
+| Step | Merge | Cores that searches used after the feed | p99, ms | Failed |
+| --- | --- | --- | --- | --- |
+| 1 | None | 2.3-2.4 | 20 | 0 |
+| 2 | A short one, which ended in the pause | 3.1-3.3 | 111 | 227 |
+| 3 | A long one began, presumably of the whole index | 2.7-2.9 | 31 | 0 |
+| 4 | It ran throughout, on 0.15 cores beside the feed | The feed did not end within the step | 334 | 0 |
+| 5 | It ended in the first seconds | 2.6-2.7 | Failed | 12,893 |
+
+So steps are not independent: the pause of 20 s is shorter than the largest merge, which took over a minute on one to three threads. In step 5, the node
+used only 2-3 of its cores for 4 s, more than one of them in the kernel. **That stall was not traced.** It coincided with the end of the merge, but other programs
+shared the disk. The heap reached 2.44 GiB. With 60 million documents it reaches 2.6, where [purging resumes](heap.md#keeping-free-memory-on-a-busy-node), which
+is a second suspect there.
