@@ -1,0 +1,51 @@
+# Process tests that failed in CI
+
+## Problem
+
+Two process tests that had passed before failed in one CI run, and the message of one was not kept. Every target was then
+repeated on 20 shared cores of a 32-core machine, with 32 test threads, at load averages of 60 to 590.
+
+## Failures
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `query_counts_and_refused_writes_cover_all_nodes` | It killed node 2, which is its client's node if node 1 leads | It uses node 0, and local searches |
+| `rolling_restart_fails_no_request` | Other tests stalled its nodes. See below | No other cluster runs beside it, and CI keeps test data in memory |
+| `overwritten_column_changes_no_answer` | The repaired node installed a peer's checkpoint from before the task, and the test accepted its first local answer | It skips stale answers from before that task |
+| `transfer_resumes_after_the_receiver_is_killed` | A bug: the 18 s of a first transfer counted as replay without progress, so a second snapshot followed after 1.5 s | Every completed transfer starts a new period of replay |
+
+Node 0 usually wins the first election, which hid the first cause. With `RANDOM_FIRST_LEADER=1` the harness moves
+leadership to a random node. That revealed no further test of this kind.
+
+Two more races were found by reading, and never seen. The tests of S3, HAProxy, TLS and the console released their ports before the
+servers bound them. And the workload's last read could name a task that no write would create, so reads now stop before writes.
+
+## The rolling restart
+
+| Conditions | Runs | Failed |
+| --- | --- | --- |
+| Data on a disk that compilers also use, five copies at once | 20 | 10 |
+| Data in memory, six copies at once | 36 | 1 |
+| The same, beside a compiler of equal scheduler weight | 12 | 12 |
+| Data in memory, two copies, load averages of 160 to 330 without a higher weight | 34 | 8 |
+
+The first guesses were a keep-alive connection that closes as a request is sent, and a forwarded request that is lost in a handover.
+Neither appeared in the failures that were read. On the disk, separate clusters failed within the same second. In memory, most
+failures were the documented refusal of a write that a conflicting one had overtaken by 30 ms or more, and the others were reads whose
+`minTaskUid` was not applied within 1 s. That the failure in CI was one of these is an inference.
+
+A restarted node's first write is the most exposed. Under load it took a median of 72 ms and the second 31 ms (40 restarts), probably because it opens the
+connection to the leader. Opening that connection before the node listens was not tried.
+
+Accepting those refusals would make the test independent of the machine, but it would then miss the
+[five causes](bugs/rolling-restart-refuses-writes.md) that it once found. So its assertions are unchanged, and it still needs an idle machine.
+
+## Other runs
+
+| Target | Runs | Failed |
+| --- | --- | --- |
+| `api`, random first leader | 3 | 0 |
+| `faults`, random first leader. One run was stopped after 137 of 149 tests | 4 | 3, each in one test above |
+| The ignored tests of HAProxy and S3 | 4 | 0 |
+| `npm test` | 2 | 0 |
+| All other Rust tests | 1 | 0 |
