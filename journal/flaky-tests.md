@@ -31,8 +31,13 @@ servers bound them. And the workload's last read could name a task that no write
 
 The first guesses were a keep-alive connection that closes as a request is sent, and a forwarded request that is lost in a handover.
 Neither appeared in the failures that were read. On the disk, separate clusters failed within the same second. In memory, most
-failures were the documented refusal of a write that a conflicting one had overtaken by 30 ms or more, and the others were reads whose
+failures were the documented refusal of a write that a conflicting one had overtaken by 30 ms or more, or reads whose
 `minTaskUid` was not applied within 1 s. That the failure in CI was one of these is an inference.
+
+Once in about 500 restarts, a read lost its connection in the millisecond in which the node closed its listener. Linux resets a
+connection that is established between the last `accept` and the `close`, and a preempted thread widens that gap. The node's health checks have
+then failed for 3 s, so a load balancer sends it nothing. This is not fixed. A socket filter that drops SYNs before the last `accept` would
+close the gap, and delay those clients by a retransmission of 1 s instead. It was not built.
 
 A restarted node's first write is the most exposed. Under load it took a median of 72 ms and the second 31 ms (40 restarts), probably because it opens the
 connection to the leader. Opening that connection before the node listens was not tried.
