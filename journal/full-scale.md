@@ -3,7 +3,7 @@
 ## Problem
 
 Retention, rejoining, heap and the slowest searches only show at 60 million documents. The hosts and
-commands are in [the manual](../docs/performance.md).
+commands are in [first-release-figures.md](first-release-figures.md).
 
 ## Runs
 
@@ -74,7 +74,7 @@ These are estimates from the figures above.
 
 ## The second release at 60 million documents
 
-[docs/performance.md](../docs/performance.md) has the figures of `1a9e70d` on one node, and of `ca6c7e0`
+[second-release-figures.md](second-release-figures.md) has the figures of `1a9e70d` on one node, and of `ca6c7e0`
 on five hosts. 5,000 searches/s per core allows 200 µs for each, of which the kernel and HTTP take about
 20. The measured 1,100-1,320 allows 760-900 µs, of which a node with a p99 of 20 ms leaves a part idle.
 

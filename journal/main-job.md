@@ -47,7 +47,7 @@ default 100 MB limit, and needs `--http-payload-size-limit`; that run was not re
 
 ## Second comparison
 
-[The manual](../docs/performance.md) has the figures. The simulator or the fault harness ran on other
+[first-release-figures.md](first-release-figures.md) has the figures. The simulator or the fault harness ran on other
 cores meanwhile. Meilisearch reads `1Gb` as 125 MB, which cost one more attempt. The guess that
 OpenSearch had lacked warm-up was wrong: after two minutes of it, and without concurrent segment search
 (not measured by itself), it reached 122-143. Its p99 is 13-17 ms at any load, so small disturbances fail
@@ -178,7 +178,7 @@ its slowest kind. Lockstep had `partNumberAttributes`, for which OpenSearch has 
 
 ## The alternating runs of `cfbc5b9`
 
-[The manual](../docs/performance.md) has the figures: 1,781-2,030 per core against 702-932, a ratio of the
+[second-release-figures.md](second-release-figures.md) has the figures: 1,781-2,030 per core against 702-932, a ratio of the
 medians of 2.5. The peak of 2,254-2,580 is a third below what the replay client measured on another machine,
 with the data in a tmpfs with huge pages. The machine, the file system and the client all differ, and the gap
 was not attributed. The rate that passes is 75-90% of the peak, so the cost of a search is what limits it.
@@ -341,3 +341,33 @@ its ratio will be lower. The build took 454 s, beside that of 7761dc8.
 | A feed holds a quarter of the cores, so a step passes only below three quarters of the peak | Both better runs passed at 0.75 of their peak, and refused 8% of the searches at 0.785 |
 | A search still costs 190 µs at the peak, against an estimated roofline of 36-75 | The profile is [flat again](search-overheads.md#structural-causes): cache misses on code, metadata and lists |
 | The failed steps serve less than the best passing one | At 4,700 offered, 3,230-3,820 were answered. Refusals and the earlier steps' unmerged feeds are likely causes, and were not separated |
+
+## At 60 million documents, 02995a51
+
+7761dc8 and 02995a51 ran alternately on an otherwise idle 32-core AMD EPYC without AVX-512, both under the driver of 7761dc8. The disk held
+one data directory, so every run loaded a new one. The command is the one above, with `--documents 60000000 --seed 58271 --audits 1`.
+
+| Three runs | 7761dc8 | 02995a51 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Searches/s per core at p99 20 ms | 898, 1,295, 1,481 | 2,269, 2,103, 2,734 | **1.75** |
+| Peak without updates | 1,582, 2,274, 2,374 | 3,310, 2,799, 3,643 | 1.46 |
+| 300 MB visible, s | 5.6, 5.2, 7.8 | 6.1, 6.6, 5.9 | 1.09 |
+| Small tasks visible, p99, s | 2.5, 2.1, 5.2 | 4.2, 3.1, 4.5 | |
+| Loading, s | 257, 228, 242 | 190, 175, 179 | 0.74 |
+| Peak anonymous memory, MiB | 2,642, 2,692, 2,683 | 2,672, 2,713, 2,690 | |
+| Time that the virtual CPUs waited for the host, s | 91, 13, 13 | 44, 47, 101 | |
+
+No answer was wrong. **The factor of 2 is missed, and the feed was later in two of three pairs.** The table has every step, as the offered
+rate per core with its p99 in ms, or with its failed searches if they exceed 1%.
+
+| Run | Step 1 | Step 2 | Step 3 | Step 4 |
+| --- | --- | --- | --- | --- |
+| 7761dc8 | 1,186: 37.1 | 989: 32.6 | 824: 6.7 | 903: 7.2 |
+| 02995a51 | 2,482: 25.1 | 2,069: 6.1 | 2,266: 7.1 | 2,372: 14,879 failed |
+| 7761dc8 | 1,706: 9,009 failed | 1,421: 32.4 | 1,184: 7.2 | 1,297: 6.9 |
+| 02995a51 | 2,100: 7.3 | 2,520: 19,896 failed | 2,300: 6,057 failed | 2,198: 26,959 failed |
+| 7761dc8 | 1,781: 7,011 failed | 1,484: 15.9 | 1,626: 428 | 1,553: 2,619 failed |
+| 02995a51 | 2,733: 16.1 | 3,279: 105,682 failed | 2,993: 111,736 failed | 2,860: 168,969 failed |
+
+In each run of 02995a51, the last step failed more searches than an earlier one at a higher rate. The steps send 300 MB every 45 s, so
+unmerged feeds are the likely cause. The host's contention is another, and the two were not separated.
