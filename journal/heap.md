@@ -82,6 +82,6 @@ threads of the HTTP executor run only under overload. So each burst adds some un
 The bound is therefore about 70 MiB for each core, on top of the live peak. The nodes of the first soak were not pinned, and so had the threads of
 the whole machine. Collecting a thread's pages before it sleeps should free most of them, and was not tried: it trades memory for page faults in the next burst.
 
-**Idempotency keys are bounded by time, not by bytes.** By their layout they take 25-45 bytes for each task, for an hour, or for 24 hours if the client
-sent the key. That is under 30 MB at 400 tasks a minute. A sustained 10,000 tasks a second would need about 1 GB, and over 30 GB with clients' keys.
-These figures are calculated, not measured. The task history ends at a million tasks, and the change log is mapped after each checkpoint.
+**Idempotency keys are bounded by time, not by bytes.** With `--max-task-history 1000`, a million further tasks with a client's key raised the live blocks from 12 to
+52 MiB, or 42 bytes each. Such a key stays for 24 hours. That is 24 MB at 400 tasks a minute, but would be 3.6 GB at a sustained 1,000 a second, outside the memory
+budget. A generated key is smaller, and stays for an hour. The task history ends at a million tasks, and the change log is mapped after each checkpoint.
