@@ -1,6 +1,7 @@
 """Checks a history of record.py against the promises: check.py DIRECTORY/history.json"""
 
 import bisect
+import itertools
 import json
 import sys
 from collections import Counter, defaultdict
@@ -188,7 +189,7 @@ class Checker:
                     task,
                 )
             if write and task["status"] == "succeeded":
-                updated, deleted, is_reset = self.changes[task["uid"]] = model.apply_write(write)
+                _updated, deleted, is_reset = self.changes[task["uid"]] = model.apply_write(write)
                 self.require(
                     is_reset or task["details"].get("deletedDocuments", 0) == len(deleted),
                     "task outcome",
@@ -265,11 +266,11 @@ class Checker:
             for statuses in (("enqueued",), ("succeeded", "failed")):
                 uids = [task["uid"] for _, task in stream["events"] if task["status"] in statuses]
                 self.require(
-                    all(b == a + 1 for a, b in zip(uids, uids[1:])),
+                    all(b == a + 1 for a, b in itertools.pairwise(uids)),
                     "task stream",
                     stream["node"],
                     statuses,
-                    [(a, b) for a, b in zip(uids, uids[1:]) if b != a + 1][:9],
+                    [(a, b) for a, b in itertools.pairwise(uids) if b != a + 1][:9],
                 )
 
     def check_availability(self):
@@ -290,7 +291,7 @@ class Checker:
                         self.require(read["status"] == 200 and read["body"]["stale"], "no majority", fault, read)
             elif expect:
                 stopped = set(fault.get("indexes", []))
-                for index in {"parts", "prices", "whole0", "whole1", "whole2"}:
+                for index in ("parts", "prices", "whole0", "whole1", "whole2"):
                     is_acknowledged = any(
                         attempt["status"] == 202 for write, attempt in writes if write["index"] == index
                     )

@@ -6,7 +6,15 @@ import json
 import time
 import urllib.parse
 
-from cluster import HTTP_PORT, RECORDER_ADDRESS, WEBHOOK_PORT, encode_request, read_chunks, read_head, wait_until
+from cluster import (
+    HTTP_PORT,
+    RECORDER_ADDRESS,
+    WEBHOOK_PORT,
+    encode_request,
+    read_chunks,
+    read_head,
+    wait_until,
+)
 
 CATALOGS = ["parts", "whole0", "whole1", "whole2"]
 BRANDS, NAMES, MODELS = (

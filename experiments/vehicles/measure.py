@@ -29,7 +29,7 @@ MODELS += [(f"Marque{'abcdefghijklmnopqrst'[number % 20]}", f"Type {number}x") f
 PARTS = """brake pads,water pump,spark plug,air filter,oil filter,brake rotor,ignition coil,wiper blade,shock absorber,
 control arm,wheel bearing,fuel pump,oxygen sensor,timing belt,radiator hose,door edge guard,leaf spring,alternator,
 starter motor,head gasket,tie rod end,cabin filter,thermostat housing,exhaust bolt,mirror glass""".replace("\n", "").split(",")
-QUALIFIERS = "Front,Rear,Premium,Heavy duty,Ceramic,Direct fit,Performance,Economy,Left,Right".split(",")
+QUALIFIERS = ["Front", "Rear", "Premium", "Heavy duty", "Ceramic", "Direct fit", "Performance", "Economy", "Left", "Right"]
 SETTINGS = {
     "searchableAttributes": ["name", "sku"],
     "filterableAttributes": ["category", "brand", "price", "fits"],
