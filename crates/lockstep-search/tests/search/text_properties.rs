@@ -389,7 +389,7 @@ fn searches_of_medium_indexes_equal_the_model() {
 }
 
 #[test]
-#[ignore = "takes minutes; reaches batches that span more than 65,536 documents"]
+#[ignore = "takes hours of CPU time; reaches batches that span more than 65,536 documents"]
 fn searches_of_very_large_indexes_equal_the_model() {
     let histories = (0..4).map(|seed| (seed, 200_000));
     check_histories(histories.chain((106..200).map(|seed| (seed, 5000))), 40);
