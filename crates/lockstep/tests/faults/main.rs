@@ -10,6 +10,7 @@ mod change_feed;
 mod deleted_parts;
 mod disaster_recovery;
 mod disk_trust;
+mod failed_requests;
 mod failing_start;
 mod forked_backups;
 mod forked_history;

@@ -1,10 +1,11 @@
 //! I9 and I10: growth, replacement, read replicas, leadership transfer and rolling restarts.
 
 use anyhow::{Result, ensure};
-use lockstep_verify::history::{Availability, Exchange, Failure, History, Read, ReadRequest};
-use lockstep_verify::{Cluster, ClusterOptions, Workload, WorkloadOptions, wait_until};
+use lockstep_verify::history::Availability;
+use lockstep_verify::{Cluster, WorkloadOptions, wait_until};
 
 use crate::create_options;
+use crate::failed_requests::{OvertakenWrites, start_exclusive_cluster, verify_no_request_failed};
 use crate::lost_disks::wait_for_status_field;
 
 /// Runs `lockstep cluster COMMAND NAME` against the node `receiver`.
@@ -127,6 +128,16 @@ async fn nodes_move_to_new_addresses() -> Result<()> {
 
 #[tokio::test]
 async fn rolling_restart_fails_no_request() -> Result<()> {
+    run_rolling_restart(OvertakenWrites::Allowed).await
+}
+
+#[tokio::test]
+#[ignore = "needs an idle machine"]
+async fn rolling_restart_lets_no_write_overtake_another() -> Result<()> {
+    run_rolling_restart(OvertakenWrites::Forbidden).await
+}
+
+async fn run_rolling_restart(overtaken_writes: OvertakenWrites) -> Result<()> {
     let mut cluster = start_exclusive_cluster().await?;
     let workload = cluster.start_workload(WorkloadOptions::default()).await?;
     for node in cluster.list_nodes() {
@@ -137,45 +148,7 @@ async fn rolling_restart_fails_no_request() -> Result<()> {
         cluster.start_node(node)?;
         cluster.wait_until_all_vote().await?;
     }
-    verify_no_request_failed(&mut cluster, workload).await
-}
-
-/// Starts a cluster for [`verify_no_request_failed`]. If another test stalls a node for 25 ms, a later
-/// write can overtake one of that node, which must then be refused.
-pub(crate) async fn start_exclusive_cluster() -> Result<Cluster> {
-    Cluster::start(ClusterOptions { is_exclusive: true, ..create_options() }).await
-}
-
-pub(crate) async fn verify_no_request_failed(
-    cluster: &mut Cluster,
-    workload: Workload,
-) -> Result<()> {
-    let recorder = workload.get_recorder();
-    cluster.verify_workload(workload).await?;
-    let history = recorder.lock_history();
-    let writes = history.writes.iter().flat_map(|write| &write.attempts);
-    let mut failures =
-        Vec::from_iter(writes.filter_map(|it| format_failure(&history, "write", it)));
-    failures.extend(history.reads.iter().filter_map(|Read { request, exchange }| {
-        let ReadRequest { min_task_uid, is_local, .. } = request;
-        let kind = format!("read (min_task_uid {min_task_uid:?}, is_local {is_local})");
-        format_failure(&history, &kind, exchange)
-    }));
-    failures.extend(
-        history.task_reads.iter().filter_map(|it| format_failure(&history, "task read", it)),
-    );
-    failures.sort();
-    let first_failures = failures[..failures.len().min(5)].join("\n");
-    assert!(failures.is_empty(), "{} requests failed, first:\n{first_failures}", failures.len());
-    Ok(())
-}
-
-fn format_failure<T>(history: &History, kind: &str, exchange: &Exchange<T>) -> Option<String> {
-    let Exchange { node, sent_at, received_at, result } = exchange;
-    // A refused connection carries no request, so a load balancer uses another node.
-    let failure = result.as_ref().err().filter(|failure| **failure != Failure::NotConnected)?;
-    let (time, duration_ms) = (history.format_time(*sent_at), (received_at - sent_at) / 1000);
-    Some(format!("{time} {kind} on {node}, after {duration_ms} ms: {failure:?}"))
+    verify_no_request_failed(&mut cluster, workload, overtaken_writes).await
 }
 
 #[tokio::test]

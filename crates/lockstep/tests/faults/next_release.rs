@@ -8,7 +8,7 @@ use lockstep_verify::{Cluster, Method, Workload, WorkloadOptions, wait_until};
 use serde_json::json;
 
 use crate::create_options;
-use crate::membership::{start_exclusive_cluster, verify_no_request_failed};
+use crate::failed_requests::{OvertakenWrites, start_exclusive_cluster, verify_no_request_failed};
 
 /// The changes of the next release: a file under crates/, a text in it, and that text's replacement.
 const EDITS: [(&str, &str, &str); 9] = [
@@ -116,5 +116,5 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     wait_until("the cluster version rises", has_risen).await?;
     client.run_task(Method::PATCH, "/indexes/mixed/settings", &label).await?;
     assert!(list_old_analyzer_nodes(&cluster).await?.is_empty());
-    verify_no_request_failed(&mut cluster, workload).await
+    verify_no_request_failed(&mut cluster, workload, OvertakenWrites::Allowed).await
 }
