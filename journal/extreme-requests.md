@@ -21,7 +21,7 @@ Two designs for merges were rejected on paper. Undoing the merge in the batch wo
 
 **What remains.** A replica that is more than a quarter slower than the majority still receives the task before it has prepared it, and its applier waits for the rest: up to 23 s. It loses its lease and forwards its searches, and tasks finish without it. Waiting for it would let the slowest machine set every task's latency ([slow-replicas.md](slow-replicas.md)).
 
-In the hour that [docs/verification.md](../docs/verification.md#extreme-requests) reports, one replica also applied a task without its preparation, in 8.9 s. The cause is unknown.
+In the hour that [the verification of 0.2.0](promise-check-0.2.0.md#extreme-requests) reports, one replica also applied a task without its preparation, in 8.9 s. The cause is unknown.
 
 ## The heap
 

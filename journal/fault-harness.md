@@ -141,7 +141,7 @@ still moved three times ([cause](slow-replicas.md#a-lossy-follower-made-the-lead
 
 ### With staged versions and the group commit
 
-[The manual](../docs/verification.md#results-on-separate-hosts) describes the schedule. Its operator wrote no
+[The results](promise-check-0.2.0.md#results-on-separate-hosts) describe the schedule. Its operator wrote no
 server code. Each row ran once. `Progress` and `MinorityWrite` hold in all 12 majority and 4 minority
 intervals of both full runs, and the leader stayed beside the lossy follower in both.
 

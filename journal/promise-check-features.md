@@ -73,7 +73,7 @@ not by the 300 ms that admission aims at.** That is a delay of one index, and is
 
 - A write that changes `5.0` to `5` is in `/changes`, because the JSON differs. The model compared numbers.
 - The tasks that create shards precede the webhook, and a facet is omitted until some document has its attribute.
-- A wiped node answers a write with 503 `replica_unavailable` until it knows the API key. None of those 23 was registered. The table of responses now has that code.
+- A wiped node answers a write with 503 `replica_unavailable` until it knows the API key. None of those was registered. The table of responses now has that code.
 
 ## A new user's trial
 
@@ -86,7 +86,7 @@ The manual alone was the guide, on `dev --shards 3` and a PostgreSQL 15 server.
 | Replicated price index | Right with tokens, a CSV full feed, groups and ranges. After a swap with an index that is not replicated, searches get an error that names the remedy. The page's first example lacked the catalog's settings |
 | Rules | Pins, weights, hiding and a time window behave as described. The page's example has a weight without `indexUid`, which gives 400 on a partitioned index |
 | `hitsPerGroup`, `facetRanges` | Equal on a whole and a partitioned index, although the README listed the first as refused there |
-| PostgreSQL | The index equaled the table after 2,978 transactions with four kills of the script and a paused leader, a `TRUNCATE` and changed columns. **One row with the key `A#1` stopped all later deletions, even after its own.** Fixed in 7cacd309 |
+| PostgreSQL | The index equaled the table after 2,978 transactions with four kills of the script and a paused leader, a `TRUNCATE` and changed columns. **One row with the key `A#1` stopped all later deletions, even after its own.** Fixed in 7cacd309. The index then equaled the table after 4,820 transactions with such keys, a split and four outages of a shard |
 
 ## Weakened promises
 
@@ -110,3 +110,6 @@ Against release 0.3.0, no promise was dropped, and six were narrowed.
 | Exclusive clusters for the tests that allow no failed request, and the workload's stop order (fa35d6a1) | No assertion changed |
 | Reserved ports and a random first leader (f3f94d1f) | No assertion changed |
 | A repaired node may replay before it is read (b4a0a4a0) | It retries only an answer that is both stale and older. Every other is still compared |
+| A shard's floor may match its members before or after a simulator step (5b16fbe6) | Accepted. It newly misses only an admission that precedes a floor within one step |
+| The model of cluster version 2 shares the time of a large payload's rows (bd4726e0) | The model was wrong: release 0.3.0 shows that rule over HTTP |
+| The rolling restart accepts the refusal of an overtaken write | **Weaker than before**, but the old test forbade a refusal that the design requires after a stall. It proves only that the named task was concurrent and on the same index. The simulator covers needless refusals in elections and handovers, and the strict form is an ignored test |
