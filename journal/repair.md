@@ -98,3 +98,42 @@ From the first third to the last, the median heap grew from 703 to 886 MiB, whic
 The history was not checked, because the run had no final state.
 
 Three of the five voters had gathered in one zone, and the loss of that zone took the majority.
+
+## An hour on 6 million documents
+
+```sh
+lockstep-bench soak --documents 6000000 --indexes 40 --profile part-numbers --seed 7301 --rate 1000 --burst-rate 2000 --threads 2 --audits 6
+```
+
+The build was 02995a51 with the exchange of spares and an inactive heap probe, without profile-guided optimization. All eight nodes and the driver shared six
+cores, of which they used 3.5 on average, and their data was in tmpfs, 35 GB at its peak. Other work used the same cores, at a load average of 33 to 832 on 32. **It passed:** all 63 rounds
+ended with full redundancy and no operator. A round now also waits until no zone is critical.
+
+| Rounds | Result |
+| --- | --- |
+| 18 lost hosts; 9 lost zones | Replaced after 28-52 s; 29-55 s, with a timeout of 20 s and 3.0 GB of index |
+| 9 slow leaders; 9 slow followers | Each slow leader was replaced within the 25 s, and no slow follower changed the leader |
+| 18 bursts of 8,000 tasks of 100 rows in 4 s | 931-2,351 were acknowledged, and the rest got 429. The slowest acknowledgement took 5-45 s |
+
+| Check | Result |
+| --- | --- |
+| The recorded history: 13,946 acknowledged writes and 78,106 answered reads | No violation. The longest gap between writes was 5.4 s |
+| 3.6 million searches against the model | None was wrong. **3.3% failed**, the first because all of the driver's connections were in use |
+| Heap of the median voter, in the first and the last third | 1,292 and 1,266 MiB. The largest of any node was 1,915 |
+| Its disk | 4,839 and 4,069 MiB |
+| Median search in the quiet periods | 17.4 and 14.0 ms |
+
+**The run says nothing about tail latency.** Five replicas applied each burst and each 300 MB task on those six cores, and the failed searches were not attributed
+to rounds. Small tasks were acknowledged at a median of 38 ms and a p99 of 21 s.
+
+Replacements keep the median voter young, which hides a slow growth. The oldest process ran for 34 minutes. Its heap rose in steps to 1,220, 1,740 and 1,880 MiB, and was flat between them and for its last six minutes.
+Its `indexes/` reached 6.5 GB, of which half were [spare files](file-reuse.md), whose limit is the size of the used ones. So the disk, too, depends on a node's age, up to a bound.
+
+## Write outages
+
+Five nodes took 50 writes a second through a follower. The releases alternated, at a load average of 35 to 99.
+
+| Longest gap between acknowledgements, s | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| The leader is killed | 0.43, 0.45, 0.46 | 0.37, 0.39, 0.39 |
+| The leader is paused | 0.84, 0.85, 0.85 | 0.78, 0.81, 0.80 |
