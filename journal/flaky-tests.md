@@ -28,6 +28,7 @@ servers bound them. And the workload's last read could name a task that no write
 | Data in memory, six copies at once | 36 | 1 |
 | The same, beside a compiler of equal scheduler weight | 12 | 12 |
 | Data in memory, two copies, load averages of 160 to 330 without a higher weight | 34 | 8 |
+| Data in memory, one copy with the highest scheduler weight, which approximates an idle machine | 27 | 0 |
 
 The first guesses were a keep-alive connection that closes as a request is sent, and a forwarded request that is lost in a handover.
 Neither appeared in the failures that were read. On the disk, separate clusters failed within the same second. In memory, most
@@ -45,13 +46,21 @@ connection to the leader. Opening that connection before the node listens was no
 A test that forbids a documented refusal is wrong, so this test and `next_release` now accept that refusal if the history has the write
 that it names: on the same index, and in progress at the same time, for at most 5% of the writes. That is less strict, and would miss some of the [five causes](bugs/rolling-restart-refuses-writes.md)
 that the test once found, so its old form remains as the ignored `rolling_restart_lets_no_write_overtake_another`. The table has the old form.
+The new form passed 12 of 12 runs at the highest weight. It failed 8 of 10 as five copies beside eight other clusters, on the timeouts of 1 s and 3 s.
 
 ## Other runs
 
 | Target | Runs | Failed |
 | --- | --- | --- |
-| `api`, random first leader | 3 | 0 |
-| `faults`, random first leader. One run was stopped after 137 of 149 tests | 4 | 3, each in one test above |
+| `api`, random first leader | 5 | 1 |
+| `faults`, random first leader. Two runs were stopped, after 137 and 90 tests | 5 | 4, each in one test |
 | The ignored tests of HAProxy and S3 | 4 | 0 |
 | `npm test` | 2 | 0 |
 | All other Rust tests | 1 | 0 |
+
+Two of those failures are not fixed. Both came at load averages above 150, with eight clusters on 14 cores beside other work:
+
+- `a_synonym_is_validated_against_acknowledged_settings` got the documented `no_quorum` after its leader had lost its quorum.
+- `split_and_loss_of_a_zone_and_a_shard_break_no_promise` registered no task for 120 s after a zone had returned. The term rose
+  from 3 to 34, the write queue was full, and the median read took 240 to 650 ms. Starvation is the likely cause. Whether the full queue
+  itself sustains those elections was not tested. The test passed in the other four runs.
