@@ -184,3 +184,9 @@ $job --documents 12000000 --profile part-numbers --bulk-megabytes 0 --step-facto
 $job --documents 10000000 --indexes 8 --schema listings --profile default --bulk-megabytes 0 \
     --initial-rate-per-core 400 --step-factor 1.3 --warmup-seconds 40
 ```
+
+## The reference scenario on three shards
+
+**Question.** Do five copies of 60 million documents answer 12,000 searches/s correctly beside the update stream, while a follower is
+down for 40 minutes and returns, a node starts with an empty disk, and the leader crashes after a 300 MB upload? One machine holds
+neither the 140 GB of indexes nor the load. A host's disk holds about 25 million documents, so each copy is three hosts.
