@@ -190,3 +190,73 @@ $job --documents 10000000 --indexes 8 --schema listings --profile default --bulk
 **Question.** Do five copies of 60 million documents answer 12,000 searches/s correctly beside the update stream, while a follower is
 down for 40 minutes and returns, a node starts with an empty disk, and the leader crashes after a 300 MB upload? One machine holds
 neither the 140 GB of indexes nor the load. A host's disk holds about 25 million documents, so each copy is three hosts.
+
+**Yes, but not at a p99 of 20 ms.** None of 41.1 million answers in 57 minutes was wrong, failed or stale, and 24 were also audited
+against a scan of the model. Five hosts that each hold all 60 million documents have still not run.
+
+### Setup
+
+The build is `02995a51`, without profile-guided optimization. It predates 0.4.0's last changes to retention, snapshot replay and
+search. There was one run. Three shards of five members held 40 whole indexes, 8.9, 10.2 and 10.1 GB for each member, on hosts with 8 cores, 32 GiB and 25.6 GB of
+free disk. Shard 0 had the five voters and the largest index, of 12 million documents, which received every 300 MB task.
+
+Two options were not the defaults. `--retention-budget-bytes 5000000000` holds 40 minutes of updates and fits these disks, which this build's
+default [did not ensure](shards-on-hosts.md#200-million-documents-again-7f9c874d). `--replace-after-ms 0` kept the stopped members, and there were no spares.
+
+```sh
+curl URL/indexes --json '{"uid": "parts-00", "shards": [0]}'    # and the other 39, balanced by size
+catalog="--documents 60000000 --indexes 40 --seed 77131 --profile part-numbers"
+lockstep-bench load $catalog --urls LEADER --concurrent-tasks 4    # 29.9 GB in 304 s
+run="lockstep-bench run $catalog --urls URL,URL,... --seconds 3420 --least-requests --audits 8 --timeline timeline.csv"
+$run --rate 20 --model-file model.json --event-log events.json &    # sends the updates
+$run --rate 4000 --reader 1    # 2 and 3 on other hosts
+```
+
+A warm-up of 60 s came first. The driver retries a refused search once, and a search whose connection fails on the other nodes, so a
+failure is a search that no attempt answered.
+
+### Faults
+
+A stopped or emptied replica is one member of each shard. Every stop was a SIGKILL. Both crashes and the empty disks fell into the 40
+minutes, so three of five voters remained.
+
+| Second | Fault | Outcome |
+| --- | --- | --- |
+| 300-2,700 | A replica is down | 3.3 GB of payloads were retained. Its members replayed 16,000 tasks without a snapshot. The voter, which had missed eight 300 MB tasks, was fresh after **94 s**, and the others after 30 s. The payloads were deleted within 11 s of that |
+| 635 | The leader crashes once it has stored 299 MB that another node received, before the task is registered | Writes resumed after **0.46 s**. The task was acknowledged 2.6 s after the crash, without a retry by the client, and applied once |
+| 1,082 | The leader crashes once it has received and stored 298 MB, and the client never retries | Writes resumed after **0.49 s**. No task or document came of it. The followers' partial copies were gone within 2 s, and the leader's when it was fresh again |
+| 695; 1,142 | Each crashed leader restarts | Fresh after 5.3 and 3.6 s |
+| 1,500 | A replica restarts with empty disks | Its members copied 9.6-10.6 GB each, and were fresh after **51**, 40 and 31 s. A 300 MB task arrived meanwhile |
+
+Afterward all 15 nodes listed the same 23,540 tasks and had one digest, and `lockstep cluster verify` passed. Each of the 23,497 tasks
+that the driver saw acknowledged had succeeded, no update had two tasks, and no payload remained.
+
+### Latency
+
+A search's figures are medians over each generator's seconds. The driver keeps no histogram for 5 s, so the p99 of the worst 5 s is given by
+bounds: the highest p99 that one generator had in five consecutive seconds, and its worst second. Steal is the mean of the members that ran.
+
+| Phase, in seconds | Search p50; p99, ms | p99 of the worst 5 s, ms | Windows of 5 s with a p99 over 20 ms | Small task acknowledged, p50; p99, ms | Steal, % |
+| --- | --- | --- | --- | --- | --- |
+| All nodes up, 0-300 | 9; 42 | 108-418 | 296 of 296 | 29; 91 | 20 |
+| A replica down, 300-635 | 10; 45 | 106-233 | 331 of 331 | 39; 108 | 23 |
+| And the first leader, 635-705 | 9; 37 | 60-130 | 66 of 66 | 39; 125 | 19 |
+| And the second, 1,082-1,150 | 8; 37 | 50-76 | 64 of 64 | 82; 224 | 16 |
+| And an empty replica, 1,500-1,560 | 9; 42 | 83-126 | 56 of 56 | 69; 8,960 | 14 |
+| A replica down, 1,560-2,700 | 8; 33 | 73-401 | 1,127 of 1,136 | 34; 112 | 16 |
+| Its return, 2,700-2,850 | 9; 38 | 72-270 | 146 of 146 | 34; 128 | 17 |
+| All nodes up, 2,850-3,420 | 7; 31 | 97-397 | 551 of 566 | 30; 106 | 14 |
+
+Over the whole run the three generators had a p50 of 8-11 ms and a p99 of **40, 59 and 68 ms**, and the slowest search took 582 ms. Small tasks were
+acknowledged after 35 ms (p99 145) and visible on every fresh node after 69 ms (p99 231). 300 MB of documents were visible after 5.3-9.1 s, and of prices after
+9.2-17.2 s. The heap peaked at 2.5-2.7 GiB, and at 2.96 GiB on the voter that replayed.
+
+- **The tail follows steal time, not the faults.** Members lost 17% of their CPU time to other virtual machines, and generators 9-25%. Over intervals of
+  30 s, steal and the p99 have a correlation of 0.81: the tenth with the least steal (9%) had 25 ms, and the tenth with the most (20%) had 48 ms. The servers used 14% of their cores. In a later minute at the same
+  rate, `GET /health` alone had a p99 of 15-28 ms, and searches 23-54 ms. Two of three searches make a second hop, since the driver knows no shards.
+- **Twice the rate was served.** A further minute at 24,000 searches/s with a 300 MB task had no wrong or failed answer, at a p99 of 39, 52 and 257 ms.
+- **Small tasks still wait for a feed.** 90 of about 22,000 took over 1 s, all sent while a 300 MB task was in progress. The slowest took **12.9 s**, against a
+  target of 3 s. Eight exceeded the driver's timeout of 10 s, and were retried with their idempotency keys.
+- **A replay needs disk for its merges.** The returned voter's index grew to 12.2 GB beside the others' 9.1, and a merge waited once for 15 GB of free
+  space. Its index had the others' size by the end. No disk had less than 3.9 GB free in any sample.
+- The leader withheld a slow member's lease 27 times, including the load. The longest such interval of a node without a fault was about 9 s, after a price list.
