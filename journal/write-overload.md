@@ -140,3 +140,13 @@ One run each on a 32-vCPU AMD EPYC, with two cores for each node, without profil
 The burst's goodput is bounded by its refusals: each acknowledgement comes with three of them on the same two cores, and 0.5% of the writes
 were refused for their order. With 500 clients, the flood's refusals and reads pass through the executor's one I/O queue before any share
 applies. That is our reading and not a profile. Removing it needs a queue for each sender before a request is parsed.
+
+## The burst on a shared machine again
+
+The build of [the soak](repair.md#an-hour-on-6-million-documents) took the burst five times, at load averages of 70 to 160. None had an election. **Only one run had both half of the capacity and a recovery within 5 s.**
+The recovery is the time of the last steady write that failed or took over a second, so one stall by other work can set it. We did not check that this was the cause.
+
+| Closed loop, writes a second | 1,697 | 2,474 | 5,132 | 5,953 | 2,307 |
+| --- | --- | --- | --- | --- | --- |
+| Goodput | 44% | 51% | 63% | 42% | 77% |
+| Recovery, s | 0 | 7 | 0 | 1 | 20 |
