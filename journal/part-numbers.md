@@ -75,3 +75,13 @@ shorter, and was not built because its cache misses would not overlap.
 | Three mistyped numbers lost the similar part | A different number is a different part |
 
 `AB 01234` no longer finds `AB1234X`, because a query's zeros are never dropped. `M8x1.25` finds the `sku` `M8X125`.
+
+## A year's first digits as a complete number
+
+The storefront benchmark reported 10-15 wrong answers among 250,000 on one index of 6 million listings, and none at 2 million. The first
+guesses were the work budget and the AVX2 kernels. But one part had the cross-reference `000000020`, so the keystroke `20` was a complete
+number, and returned 3 hits of the 170 that its vehicle filter selects. That is the documented rule, which the benchmark's check lacked. It now expects
+no hit for a keystroke of digits alone.
+
+The rule is still poor for that shopper. Requiring three significant characters would not help `200`. Requiring the query's own spelling for
+short numbers would, and is one more exception to the three rules. It was not built.
