@@ -154,3 +154,64 @@ the durable journal with what the node says that it holds.
 | A replication window of 32 entries; an append timeout of 2 s | Each by the scenario with late replies |
 
 After the changes in [small-writes.md](small-writes.md), seeds 0 to 1,999 pass.
+
+## Seeds of release 0.4.0
+
+The target was 10,000 seeds of each kind on the final commit, which takes about 13 CPU-hours. It was missed. Each row has seeds of its own,
+and no seed showed a fault of the product. 292c3e1c has the cluster code of the release.
+
+| Commit | Without shards | `--shards` | `--repair` | Failures |
+| --- | --- | --- | --- | --- |
+| 02995a51 | 4,780 | 3,270 | | 2, of the checker |
+| bd4726e0 | 630 | 590 | | 0 |
+| e0856f43 | | 130 | 120 | 0 |
+| 292c3e1c | 1,600 | 590 | 200 | 0 |
+| Sum | 7,010 | 4,580 | 320 | 2 |
+
+Seeds 1493 and 3564 with shards reported a floor without a majority of checkpoints (I8). In both, one step of the leader
+applied the floor and then admitted an empty member. The checker counted the members at the end of the step, and so saw two of
+four. It now accepts a majority of the members before or after the step, and both seeds pass with the same cluster code.
+
+### Cost of a seed
+
+A seed takes about 1.1 CPU-seconds without shards and 3.5 with them, on a loaded machine. The profile of four seeds with shards is flat:
+redb commits take 24%, the checker 14% and openraft's core 7%, and no function has more than 8% of its own.
+Even a checker without cost would not have halved the time, so it is unchanged.
+
+| Build | Four seeds with shards, one run each |
+| --- | --- |
+| Thin link-time optimization, for this processor | 11.4 s |
+| No link-time optimization, with a profile of the simulator | 11.3 s |
+
+The first build with a profile ignored it silently: Cargo derives the symbol names from the `lto` setting, which differed from that of
+the instrumented build. Both optimizations together were not tried.
+
+### Longer runs of the model tests
+
+These ran in optimized builds with overflow checks.
+
+| Test | Size | Commit | Result |
+| --- | --- | --- | --- |
+| `two_wipes_lose_no_entry`, `larger_bounds_lose_no_entry` | Whole; 15 and 2 CPU-minutes | 02995a51 | Passed |
+| `vehicle_searches_match_the_model_on_many_catalogs` | Whole; 3 CPU-minutes | 02995a51 | Passed |
+| `long_chain_passes_several_slow_members` | Whole | 02995a51 | Passed |
+| `state_depends_only_on_the_task_sequence` | 400 seeds | 02995a51 | Passed |
+| `batches_of_cluster_version_2_keep_their_rules` | 600 seeds | 02995a51 with the corrected model | Passed |
+| Oracle of reads over shards | 150,000 reads | 292c3e1c | No difference |
+| Oracle of writes over shards | 20,000 tasks | 292c3e1c | No difference |
+| `dotted_keys::seeded` | Five times the default seeds | 292c3e1c | Passed |
+| Price lists; search rules | 20 and 60 seeds | 292c3e1c | Passed |
+| `column_properties` | `LOCKSTEP_TEST_SEED=7` | 292c3e1c | 8 of 9 tests passed |
+| `searches_of_very_large_indexes_equal_the_model` | 34 of 94 histories of 5,000 documents, and none of the four of 200,000 | 292c3e1c | No difference, and not finished |
+
+The ranking test had seemed to hang. Its profile shows the brute-force model, which matches every span of a query against every value:
+over a CPU-minute for a history of 5,000 documents. Two histories of 200,000 had not ended after 45 CPU-minutes each on 02995a51.
+The whole test needs five CPU-hours or more.
+
+`medium_indexes_match_the_model` fails at seed 30, which no default run selects, and the generator is wrong. It can negate `stock` inside
+`offer.{...}`, an attribute that no document has. The engine refuses that deletion, as the manual says, and the test allows for the refusal only in small
+indexes. The generator is not yet corrected.
+
+`batches_of_cluster_version_2_keep_their_rules` failed at seed 119, and the model was wrong. Since release 0.2.0, two
+unversioned rows of one id in a large payload both take `enqueuedAt`. The model of cluster version 2 put the second just above it,
+and so rejected a later write with exactly that version. The model of the later versions already had the rule. The seed is now a test.
