@@ -39,8 +39,8 @@ is a cent off, a missing pin, and a gap in each of the three feeds.
 
 ## Results
 
-The host had a load average of 80 to 680. The last two runs repeat the check after the last fix, edf112b2, on a debug build at half the request
-rates. The others are release builds.
+The host had a load average of 80 to 680. The last four runs repeat the check after the last fix, at half the request
+rates. Those of edf112b2 are debug builds. Those of e2a91bc0, the optimized release build, shared four cores with each other and with other work.
 
 | Build | Cluster | Minutes | Faults | Tasks | Answers | Loss, wrong answer or gap | Missed `progress` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -51,10 +51,12 @@ rates. The others are release builds.
 | 02995a51 | Shards, on four contended cores | 10 | 57 | 36,696 | 100,440 | None | 8 |
 | edf112b2 | Five voters | 4 | 27 | 8,184 | 20,890 | None | 1, behind the backlog of a burst |
 | edf112b2 | Shards, on four contended cores | 5 | 31 | 10,597 | 25,884 | None | 0 |
+| e2a91bc0 | Five voters | 6 | 23 | 13,418 | 35,242 | None | 2 |
+| e2a91bc0 | Shards | 5 | 27 | 10,344 | 27,537 | None | 1 |
 
 `progress` requires, for each index, that some write which is sent over 3 s into a fault is acknowledged before the fault ends, 3 to 6 s later.
 
-F1 was checked apart on the last build. With one of three voters killed, the leader retained all 115,063 payloads that followed. The voter was fresh
+F1 was checked apart on edf112b2. With one of three voters killed, the leader retained all 115,063 payloads that followed. The voter was fresh
 8 s after its start, with the same digest.
 
 ### The missed progress
