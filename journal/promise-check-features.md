@@ -51,7 +51,7 @@ rates. Those of edf112b2 are debug builds. Those of e2a91bc0, the optimized rele
 | 02995a51 | Shards, on four contended cores | 10 | 57 | 36,696 | 100,440 | None | 8 |
 | edf112b2 | Five voters | 4 | 27 | 8,184 | 20,890 | None | 1, behind the backlog of a burst |
 | edf112b2 | Shards, on four contended cores | 5 | 31 | 10,597 | 25,884 | None | 0 |
-| e2a91bc0 | Five voters | 6 | 23 | 13,418 | 35,242 | None | 2 |
+| e2a91bc0 | Five voters | 6 | 23 | 13,418 | 35,242 | None | 2, with an isolated leader. Not traced |
 | e2a91bc0 | Shards | 5 | 27 | 10,344 | 27,537 | None | 1 |
 
 `progress` requires, for each index, that some write which is sent over 3 s into a fault is acknowledged before the fault ends, 3 to 6 s later.
