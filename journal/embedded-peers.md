@@ -36,3 +36,16 @@ Both peers require every word, rank by BM25, and expand no prefixes, plurals, sp
 matches only with facets. Lockstep also parses the request, counts to 1,000, and checks each document's
 checksum. For a part number, tantivy looks up one exact term, while Lockstep also finds other spellings, longer
 numbers and mentions. SeekStorm matched a number as words, and returned only 0.6-0.7 hits for each.
+
+## tantivy again, 02995a51
+
+The harness is now in [experiments/peers](../experiments/peers), with the configuration above. Its texts are a part's name, or its category with the brand or a word of the
+description. Names repeat, which helps Lockstep's caches of frequent words; its result cache was off. The engines alternated on one core of an AMD EPYC without AVX-512, while two
+other benchmarks used the remaining cores. Lockstep had profile-guided optimization, and tantivy thin link-time optimization.
+
+| 12 million documents, µs | Words | With a vehicle | With two facets | Complete part number |
+| --- | --- | --- | --- | --- |
+| Lockstep | 359, 327, 359 | 206, 152, 219 | 548, 512, 482 | 22.0, 16.2, 17.1 |
+| tantivy | 3,103, 3,739, 3,776 | 1,258, 1,236, 1,368 | 4,768, 4,364, 4,501 | 20.0, 19.1, 19.8 |
+
+Against tantivy's best pass, Lockstep's worst is 8.6, 5.6 and 8.0 times as fast on text. Part numbers are level. The requests differ from those above, so the tables do not compare the releases.

@@ -371,3 +371,100 @@ rate per core with its p99 in ms, or with its failed searches if they exceed 1%.
 
 In each run of 02995a51, the last step failed more searches than an earlier one at a higher rate. The steps send 300 MB every 45 s, so
 unmerged feeds are the likely cause. The host's contention is another, and the two were not separated.
+
+## Other settings and mixes, 02995a51
+
+Two jobs ran at a time on a 32-core AMD EPYC without AVX-512, each on 16 cores of which 8 were the node's, so they shared memory bandwidth. The
+60 million documents were on the disk, and the listings in a tmpfs without huge pages. Each catalog kept its data directory. Three steps resolve 10% at best.
+
+```sh
+job="lockstep-bench main-job --nodes 1 --cores-per-node 8 --seed 47113 --data-dir data --steps 3 --audits 0"
+$job --documents 60000000 --indexes 40 --profile default
+LOCKSTEP_RESULT_CACHE_BYTES=0 $job --documents 60000000 --indexes 40 --profile part-numbers
+$job --documents 60000000 --indexes 40 --profile part-numbers --mix browsing
+$job --documents 24000000 --indexes 40 --schema listings --profile default --warmup-seconds 20    # and 6000000 in one index
+```
+
+Steps are written as above. The last column is from the best passing step.
+
+| Job | Peak | Step 1 | Step 2 | Step 3 | Per core | 300 MB visible; small tasks' p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Default settings, loaded in 220 s | 3,634 | 2,726: 28.8 | 2,271: 122 | 1,893: 9.9 | 1,898 | 6.2; 4.9 |
+| | 4,032 | 3,024: 36,822 failed | 2,520: 9,131 failed | 2,100: 12.1 | 2,105 | 7.5; 3.2 |
+| | 2,887 | 2,165: 55.8 | 1,804: 15.0 | 1,976: 22.3 | 1,804 | 7.0; 4.7 |
+| No result cache, loaded in 175 s | 3,362 | 2,521: 165 | 2,101: 6.8 | 2,302: 15.7 | 2,304 | 5.4; 4.2 |
+| With the cache | 2,990 | 2,243: 26.5 | 1,869: 6.8 | 2,047: 8.4 | 2,051 | 4.7; 0.4 |
+| No result cache | 3,268 | 2,451: 32.4 | 2,042: 9.4 | 2,237: 17.8 | 2,238 | 6.1; 3.3 |
+| | 3,267 | 2,450: 19.2 | 2,940: 11,722 failed | 2,684: 5,306 failed | 2,447 | 5.9; 3.2 |
+| Browsing, on that directory | 2,389 | 1,791: 24.8 | 1,493: 6.9 | 1,635: 5.7 | 1,629 | 5.7; 2.1 |
+| | 2,970 | 2,228: 42,105 failed | 1,856: 7.7 | 2,034: 4,564 failed | 1,863 | 5.8; 4.1 |
+| Storefront, 24 million, loaded in 246 s | 1,117 | 838: 2,277 failed | 698: 1,788 failed | 582: 38.1 | None | |
+| | 973 | 730: 5,975 failed | 608: 41.7 | 507: 31.6 | None | |
+| | 1,154 | 866: 18,360 failed | 722: 33.8 | 601: 131 | None | |
+| Storefront, 6 million, loaded in 63 s | 922 | 691: 9,725 failed | 576: 4,792 failed | 480: 2,803 failed | None | |
+| | 734 | 551: 170 | 459: 192 | 383: 2,459 failed | None | |
+| | 939 | 704: 8,254 failed | 587: 7,665 failed | 489: 1,005 failed | None | |
+
+Peak anonymous memory was 2,515-2,804 MiB. One run with the cache cannot show its cost or gain. **The storefront's steps began too high, so its capacity
+is unknown**, and its tail was not profiled.
+
+No answer on 60 million documents was wrong. **The checker rejected 2-4 answers in each storefront run on 24 million listings, and 10-15 on 6 million.** The first of
+each run had `q` `20` or `200`. On 6 million it [lacked a documented rule](part-numbers.md#a-years-first-digits-as-a-complete-number). The runs on 24
+million presumably have the same cause, and were not reproduced.
+
+A node was also killed and restarted with a warm page cache, and `lockstep-bench run --seconds 10 --bulk-megabytes 0` began once it was fresh.
+
+| Catalog | Fresh after, s | Searches/s | p99, ms |
+| --- | --- | --- | --- |
+| 60 million parts | 2.6, 2.1, 2.2 | 12,000 | 167, 159, 128 |
+| 24 million listings | 4.1, 4.3 | 4,000 | 143, 76. The checker rejected one answer, whose request was not recorded |
+| 6 million listings | 2.8 | 4,000 | 2,161 searches failed |
+
+On the idle node with 60 million documents, `lockstep-bench bulk` made 300 MB visible after 1.70, 1.83 and 2.03 s, and 200,000 prices after 0.19-0.25 s.
+Of 630 requests of `time_searches --worst-cases` on 12 million parts, the slowest took 52 ms (very many words) and 41 ms (a facet on an array).
+
+### OpenSearch again
+
+Each engine had 4 of those cores and one index of 6 million documents in the tmpfs, with the small and medium updates and steps of 15 s. OpenSearch 3.5 had a heap of 8 GiB,
+one force-merged segment of 4.9 GiB, and 75 s of warm-up. Lockstep had `--profile searchable`. No answer was wrong.
+
+| Engine | Step 1 | Step 2 | Step 3 |
+| --- | --- | --- | --- |
+| OpenSearch | 40: 82.9 | 20: 69.1 | 10: 74.8 |
+| | 40: 94.2 | 20: 86.0 | 10: 60.7 |
+| | 40: 61.2 | 20: 43.3 | 10: 43.8 |
+| The same, two single steps of 12 s | 150: 162 | 300: 12,591 failed | |
+| Lockstep, with peaks of 3,644, 3,189 and 3,953 | 2,733: 18.6 | 3,279: 416 | 2,994: 418 |
+| | 2,391: 354 | 1,993: 97.3 | 1,661: 6.0 |
+| | 2,965: 3,216 failed | 2,471: 18.9 | 2,707: 12.3 |
+
+The current Meilisearch was not built, and conda-forge has only 1.5.1.
+
+## The release build at 60 million documents
+
+7761dc8 and 53b453e7 ran alternately on an otherwise idle 32-core AMD EPYC without AVX-512, both under the driver of 7761dc8, with `--seed 36497 --audits 1`. Each
+loaded its data directory once with `--steps 0`, into a tmpfs with `huge=always`, and kept it. So every run began with a restart, and no sync reached a disk.
+
+| Three runs | 7761dc8 | 53b453e7 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Searches/s per core at p99 20 ms | 1,750, 1,584, 1,846 | 3,240, 2,367, 2,818 | **1.61** |
+| Peak without updates | 2,684, 2,533, 2,460 | 5,182, 3,296, 3,933 | 1.55 |
+| 300 MB visible, s | 7.1, 6.4, 7.2 | 5.4, 5.7, 5.8 | 0.81 |
+| Small tasks visible, p99, s | 5.0, 3.5, 4.7 | 3.6, 2.9, 2.2 | |
+| Peak anonymous memory, MiB | 2,690, 2,695, 2,718 | 2,688, 2,680, 2,657 | |
+| Time that the virtual CPUs waited for the host, s | 0.3, 0.3, 0.2 | 0.3, 0.8, 0.4 | |
+
+| Run | Step 1 | Step 2 | Step 3 | Step 4 |
+| --- | --- | --- | --- | --- |
+| 7761dc8 | 2,013: 410 | 1,677: 18.6 | 1,837: 414 | 1,756: 10.1 |
+| 53b453e7 | 3,887: 8,641 failed | 3,239: 11.4 | 3,548: 7,595 failed | 3,390: 25,570 failed |
+| 7761dc8 | 1,900: 20.2 | 1,583: 10.2 | 1,734: 7,564 failed | 1,657: 17,474 failed |
+| 53b453e7 | 2,472: 204 | 2,060: 5.6 | 2,257: 6.4 | 2,362: 6.3 |
+| 7761dc8 | 1,845: 18.2 | 2,214: 15,872 failed | 2,021: 9,278 failed | 1,931: 5,010 failed |
+| 53b453e7 | 2,950: 5,403 failed | 2,458: 10.5 | 2,693: 8.7 | 2,818: 13.4 |
+
+No answer was wrong. **The factor of 2 is missed**: the pairs give 1.85, 1.49 and 1.53. The feed is visible earlier in each. The machine and the storage differ from
+[the run of 02995a51](#at-60-million-documents-02995a51), so the two ratios do not compare those builds. That run's slowest baseline lost CPU time to its host.
+
+**Two things are unexplained.** The peak of 53b453e7 varied by 57%, and that of 7761dc8 by 9%. And in the second pair, both failed their first step, but 7761dc8 by only
+0.2 ms, before it failed two lower rates. Had that step passed, the ratio of the medians would be 1.53.
