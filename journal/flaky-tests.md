@@ -62,5 +62,9 @@ Two of those failures are not fixed. Both came at load averages above 150, with 
 
 - `a_synonym_is_validated_against_acknowledged_settings` got the documented `no_quorum` after its leader had lost its quorum.
 - `split_and_loss_of_a_zone_and_a_shard_break_no_promise` registered no task for 120 s after a zone had returned. The term rose
-  from 3 to 34, the write queue was full, and the median read took 240 to 650 ms. Starvation is the likely cause. Whether the full queue
-  itself sustains those elections was not tested. The test passed in the other four runs.
+  from 3 to 34, the write queue was full, and the median read took 240 to 650 ms. Starvation is the likely cause. In three
+  runs on two cores with 40, 100 and 200 busy loops for 70 s, the longest gap in writes was 68-71 s, and the test passed. So the stall ended
+  with the starvation. That a full queue can sustain elections is not excluded. The test passed in the other four runs.
+
+A local rehearsal of [the reference scenario](full-scale.md#the-reference-scenario-on-three-shards), at a load average of 220, also stalled writes for up to
+175 s. Its script had failed to restart one voter. That stall was not traced, and did not recur on separate hosts.

@@ -150,3 +150,17 @@ The recovery is the time of the last steady write that failed or took over a sec
 | --- | --- | --- | --- | --- | --- |
 | Goodput | 44% | 51% | 63% | 42% | 77% |
 | Recovery, s | 0 | 7 | 0 | 1 | 20 |
+
+## The overload cases on the release build
+
+These ran on e2a91bc0 with profile-guided optimization, on a 32-core Xeon of which 6 to 14 cores had other work.
+
+| Case | Result |
+| --- | --- |
+| Burst at three times the capacity | 58% of 6,033 writes a second, and recovery within a second. One run |
+| 10,000 retrying clients | 15,603 searches a second against 52,204-58,100 with 32 clients: **30%**. Then 14,861 against 25,685-37,343: 58% |
+| Rejoin after 60 s at 667 tasks a second | 12.1, 7.2 and 7.0 s, against 1.3-1.8 s with an empty disk. **The first exceeds the case's limit of 10 s more** |
+
+The second run of the retrying clients passed only because its baseline was slower. Both spent 61-64 µs of CPU time on each request, answered or
+refused, where 32 clients need 35 µs for an answer. So the cost of a request on 10,000 connections bounds the goodput at about 55% even without
+refusals, and 1.1 refusals for each answer halve it. What makes those requests dearer was not profiled.
