@@ -9,7 +9,7 @@
 
 /// The newest cluster version that this build implements. The replicated cluster version rises to
 /// the lowest value among the members, and gates new log entries, settings and indexing behavior.
-pub const ENGINE_VERSION: u32 = 4;
+pub const ENGINE_VERSION: u32 = 5;
 
 /// The oldest cluster version in which this build registers tasks, and that its peers must support.
 pub const MIN_CLUSTER_VERSION: u32 = 3;

@@ -12,7 +12,7 @@ use crate::failed_requests::{OvertakenWrites, start_exclusive_cluster, verify_no
 
 /// The changes of the next release: a file under crates/, a text in it, and that text's replacement.
 const EDITS: [(&str, &str, &str); 9] = [
-    ("lockstep-types/src/versions.rs", "ENGINE_VERSION: u32 = 4", "ENGINE_VERSION: u32 = 5"),
+    ("lockstep-types/src/versions.rs", "ENGINE_VERSION: u32 = 5", "ENGINE_VERSION: u32 = 6"),
     // The setting `label`.
     (
         "lockstep-index/src/settings/mod.rs",
@@ -25,7 +25,7 @@ const EDITS: [(&str, &str, &str); 9] = [
         "\ndefine_settings! {",
         r#"$0 "label" => BadRequest,"#,
     ),
-    ("lockstep-index/src/settings/patch.rs", r#"("versionAttribute", 2)"#, r#"$0, ("label", 5)"#),
+    ("lockstep-index/src/settings/patch.rs", r#"("versionAttribute", 2)"#, r#"$0, ("label", 6)"#),
     // A field in every lease request.
     (
         "lockstep-cluster/src/lease/messages.rs",
@@ -104,13 +104,13 @@ async fn upgrade_and_rollback_fail_no_request() -> Result<()> {
     restart_node(&mut cluster, &workload, 1, &current).await?;
     let log = cluster.read_log(1)?;
     assert!(!log.contains("snapshot"), "node 1 did not open the next release's files: {log}");
-    assert_eq!(client.get_json("/cluster").await?["clusterVersion"], 4);
+    assert_eq!(client.get_json("/cluster").await?["clusterVersion"], 5);
     assert_eq!(list_old_analyzer_nodes(&cluster).await?, [1, 4]);
     for node in [4, 1] {
         restart_node(&mut cluster, &workload, node, &next).await?;
     }
     let has_risen = async || {
-        ensure!(client.get_json("/cluster").await?["clusterVersion"] == 5, "the version is 4");
+        ensure!(client.get_json("/cluster").await?["clusterVersion"] == 6, "the version is 5");
         Ok(())
     };
     wait_until("the cluster version rises", has_risen).await?;
