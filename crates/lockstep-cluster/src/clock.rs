@@ -20,9 +20,6 @@ use tokio::time::sleep;
 use self::backward_steps::BackwardStepDetector;
 use crate::consensus::{ClusterView, Consensus};
 
-/// From this cluster version on, every leader sends its time with its heartbeats.
-pub(crate) const LEADER_TIME_VERSION: u32 = 4;
-
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the error of a sample.
@@ -53,12 +50,11 @@ pub(crate) struct Reading {
     pub timestamp: BootTimestamp,
 }
 
-/// A voter's reading, which it took between two local boot times.
 #[derive(Clone, Copy)]
-pub(crate) struct ClockSample {
-    pub reading: Reading,
-    pub sent_at: Duration,
-    pub received_at: Duration,
+struct ClockSample {
+    reading: Reading,
+    /// On the local boot clock.
+    received_at: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,10 +221,6 @@ impl ClusterClock {
         self.samples.lock().len() * 2 >= view.list_other_voters().count()
     }
 
-    pub fn get_sample(&self, voter_id: NodeId) -> Option<ClockSample> {
-        self.samples.lock().get(&voter_id).copied()
-    }
-
     pub fn get_process_id(&self) -> u64 {
         self.process_id
     }
@@ -248,10 +240,7 @@ impl ClusterClock {
             let sample_voters = async {
                 let voters = view.list_other_voters();
                 join_all(voters.map(|(id, member)| self.sample_voter(id, &member.address))).await;
-                // A leader of release 0.3.0 orders this node's writes by the last sample.
-                let has_old_voter =
-                    view.list_other_voters().any(|(_, it)| it.engine_version < LEADER_TIME_VERSION);
-                let is_urgent = has_old_voter || !self.has_majority(&view);
+                let is_urgent = !self.has_majority(&view);
                 sleep(if is_urgent { RETRY_INTERVAL * 5 } else { SAMPLE_INTERVAL }).await;
             };
             let changed_view = self.consensus.wait_for_view(|current| {
@@ -281,6 +270,6 @@ impl ClusterClock {
         {
             reading.wall_time = wall_time;
         }
-        self.samples.lock().insert(id, ClockSample { reading, sent_at, received_at });
+        self.samples.lock().insert(id, ClockSample { reading, received_at });
     }
 }

@@ -1,12 +1,8 @@
-//! Raises the cluster version once every member supports a newer one, and refuses the peers below
-//! [`MIN_CLUSTER_VERSION`].
-//!
-//! The requests of release 0.2.0 have the protocol version of 0.3.0. So while the log records a
-//! member below that minimum, a node requires the protocol version of its own release. The members
-//! that it then reaches update their records, and an absent one stays refused until it is upgraded.
+//! Raises the cluster version once every member supports a newer one, and starts no node beside a
+//! peer below [`MIN_CLUSTER_VERSION`].
 
 use futures::future::join_all;
-use lockstep_runtime::{CallError, Endpoint, Refusal};
+use lockstep_runtime::{CallError, NetworkError, Rejection};
 use lockstep_tasks::{Command, TaskState};
 use lockstep_types::versions::MIN_CLUSTER_VERSION;
 use tokio::time::sleep;
@@ -14,48 +10,30 @@ use tokio::time::sleep;
 use crate::ClusterConfig;
 use crate::consensus::{ClusterView, Consensus, ConsensusError, StartError};
 
-/// Returns why this node refuses every earlier release, if it does.
-fn find_refusal_cause(view: &ClusterView) -> Option<String> {
-    let members = view.members.values().filter(|it| it.engine_version < MIN_CLUSTER_VERSION);
-    let names = Vec::from_iter(members.map(|member| member.name.as_str())).join("`, `");
-    // A new node passes through the memberships of the past, which do not concern it.
-    (!names.is_empty() && view.members.contains_key(&view.node_id)).then(|| {
-        format!(
-            "this node refuses every earlier release while members are below cluster version \
-             {MIN_CLUSTER_VERSION}: `{names}`. Stop all nodes and then start them with this release, \
-             or first do a rolling upgrade to release 0.3.0 without `--max-cluster-version`"
-        )
-    })
-}
-
-/// Fails if a peer that this node must refuse is running. The index is not converted yet, so the
+/// Fails if a member below [`MIN_CLUSTER_VERSION`] is running. The index is not converted yet, so the
 /// earlier release can start again on the data directory.
-pub(crate) async fn check_peer_releases(
-    consensus: &Consensus,
-    endpoint: &Endpoint,
-) -> Result<(), StartError> {
+pub(crate) async fn check_peer_releases(consensus: &Consensus) -> Result<(), StartError> {
     let view = consensus.get_view();
-    let Some(cause) = find_refusal_cause(&view) else { return Ok(()) };
-    endpoint.require_current_protocol(true);
-    let replies = join_all(view.members.values().map(|it| consensus.describe_peer(&it.address)));
-    for (member, reply) in view.members.values().zip(replies.await) {
-        if let Err(CallError::Refused(Refusal::ProtocolVersion(_))) = reply {
+    let members = view.members.values().filter(|it| it.engine_version < MIN_CLUSTER_VERSION);
+    let replies = join_all(members.clone().map(|it| consensus.describe_peer(&it.address)));
+    for (member, reply) in members.zip(replies.await) {
+        let is_too_old = match reply {
+            Ok(peer) => peer.member.engine_version < MIN_CLUSTER_VERSION,
+            Err(error) => {
+                error == CallError::from(NetworkError::Rejected(Rejection::EarlierRelease))
+            }
+        };
+        if is_too_old {
             consensus.close().await;
-            let message = format!("`{}` runs an earlier release, and {cause}", member.name);
-            return Err(StartError::Config(message));
+            return Err(StartError::Config(format!(
+                "`{}` runs an earlier release below cluster version {MIN_CLUSTER_VERSION}. Stop all \
+                 nodes and then start them with this release, or first do a rolling upgrade to \
+                 release 0.4.0 without `--max-cluster-version`",
+                member.name
+            )));
         }
     }
     Ok(())
-}
-
-/// Never returns.
-pub(crate) async fn run_protocol_changes(consensus: &Consensus, endpoint: &Endpoint) {
-    loop {
-        let cause = find_refusal_cause(&consensus.get_view());
-        endpoint.require_current_protocol(cause.is_some());
-        cause.iter().for_each(|cause| tracing::warn!("{cause}"));
-        consensus.wait_for_view(|view| find_refusal_cause(view) != cause).await;
-    }
 }
 
 fn find_supported_version(view: &ClusterView) -> u32 {
@@ -63,8 +41,8 @@ fn find_supported_version(view: &ClusterView) -> u32 {
 }
 
 /// Raises the version before a leader's first write: to [`MIN_CLUSTER_VERSION`], or in a cluster
-/// without tasks to the newest. It does not wait for an absent member: one below that minimum is
-/// refused, and before the first task no node has data to roll back with.
+/// without tasks to the newest. It does not wait for an absent member: one below that minimum must
+/// be upgraded, and before the first task no node has data to roll back with.
 pub(crate) async fn raise_initial_version(
     consensus: &Consensus,
     term: u64,

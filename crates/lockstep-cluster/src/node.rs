@@ -61,7 +61,7 @@ impl Node {
             let has_other_data = payloads.get_usage().payload_count > 0
                 || engine.get_committed_checkpoint().is_some();
             let consensus = open_consensus(&config, &runtime, &endpoint, has_other_data).await?;
-            check_peer_releases(&consensus, &endpoint).await?;
+            check_peer_releases(&consensus).await?;
             Ok::<_, StartError>((payloads, consensus))
         };
         let (payloads, consensus) = open_stores.await.inspect_err(|_| endpoint.close())?;

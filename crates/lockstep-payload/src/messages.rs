@@ -18,7 +18,7 @@ pub(crate) type UploadId = u128;
 pub(crate) enum UploadContent {
     Inline(Bytes),
     Staged(AnnounceUpload),
-    /// Only in a [`StorePayload`], from cluster version 4: the [`GroupRecord`]s of several small
+    /// Only in a [`StorePayload`]: the [`GroupRecord`]s of several small
     /// payloads in postcard, so that the leader encodes them once for all members.
     Group(Bytes),
 }
@@ -50,8 +50,7 @@ pub(crate) struct LocateChunk {
     /// Whether the first relay has failed to deliver the chunk.
     pub is_retry: bool,
     /// The caller has every chunk below this offset.
-    #[serde(default)]
-    pub received_bytes: Option<u64>,
+    pub received_bytes: u64,
     /// Whether the caller was recently slow in an upload.
     #[serde(default)]
     pub was_slow: bool,

@@ -40,7 +40,7 @@ impl PayloadStore {
     }
 
     /// Like [`Self::store_on_majority`] for several inline uploads, with one message for each
-    /// member. A member counts only if it has stored all of them. Needs cluster version 4.
+    /// member. A member counts only if it has stored all of them.
     pub async fn store_group_on_majority(
         &self,
         uploads: &[(PayloadId, &UploadDescriptor)],

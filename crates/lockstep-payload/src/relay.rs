@@ -200,7 +200,7 @@ impl UploadCopy {
             is_voter,
             is_retry,
             was_slow: Instant::now() < *self.store.state.slow_until.lock(),
-            received_bytes: Some(self.upload.file.get_written_bytes()),
+            received_bytes: self.upload.file.get_written_bytes(),
         };
         loop {
             let (started_at, timeout) = (Instant::now(), self.store.state.config.call_timeout);

@@ -100,8 +100,7 @@ impl Tracker {
         let known_position = self.find_position(&request.relay_address);
         let position = known_position.unwrap_or_else(|| self.insert_member(request, now));
         let received_bytes = &mut self.chain[position].received_bytes;
-        // Release 0.3.0 reports no progress.
-        *received_bytes = request.received_bytes.unwrap_or(request.offset).max(*received_bytes);
+        *received_bytes = request.received_bytes.max(*received_bytes);
         self.chain[0].received_bytes = origin_bytes;
         if now >= self.sampled_at + SAMPLE_INTERVAL {
             let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
@@ -250,7 +249,7 @@ mod tests {
             relay_address: Some(member.to_string()),
             is_voter: member % 25 == 0,
             is_retry: false,
-            received_bytes: Some(0),
+            received_bytes: 0,
             was_slow: false,
         }));
         requests

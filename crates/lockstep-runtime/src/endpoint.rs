@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -122,7 +122,6 @@ type Service = Arc<dyn Fn(&[u8]) -> Dispatch + Send + Sync>;
 #[derive(Default)]
 struct Registry {
     cluster_id: RwLock<Option<ClusterId>>,
-    requires_current_protocol: AtomicBool,
     own_name: RwLock<Option<String>>,
     /// The member at each address.
     peer_names: RwLock<BTreeMap<String, String>>,
@@ -160,11 +159,6 @@ impl Endpoint {
     /// The total size of the messages that this node has sent and received on lanes that carry chunks.
     pub fn get_chunk_bytes(&self) -> u64 {
         self.registry.chunk_bytes.load(Ordering::Relaxed)
-    }
-
-    /// With `is_required`, no request passes between this node and one of an older protocol version.
-    pub fn require_current_protocol(&self, is_required: bool) {
-        self.registry.requires_current_protocol.store(is_required, Ordering::Relaxed);
     }
 
     /// Ties each address to a member, so that a call which reaches another node is refused and
@@ -248,9 +242,8 @@ impl Endpoint {
 
     fn encode_header<R: Request>(&self, address: &str) -> Vec<u8> {
         let peer_names = self.registry.peer_names.read();
-        let protocol = self.registry.get_protocol();
         let header = Header {
-            protocol_range: (protocol.oldest_readable, protocol.current),
+            protocol_range: (PEER_PROTOCOL.oldest_readable, PEER_PROTOCOL.current),
             cluster_id: self.get_cluster_id(),
             service: R::SERVICE,
             target_name: peer_names.get(address).filter(|_| R::REQUIRES_CLUSTER_ID).map(|n| &n[..]),
@@ -274,17 +267,9 @@ impl Endpoint {
 }
 
 impl Registry {
-    fn get_protocol(&self) -> Format {
-        match self.requires_current_protocol.load(Ordering::Relaxed) {
-            true => Format { oldest_readable: PEER_PROTOCOL.current, ..PEER_PROTOCOL },
-            false => PEER_PROTOCOL,
-        }
-    }
-
     fn dispatch_request(&self, request: &[u8]) -> Dispatch {
         let ((oldest, newest), _) = decode_header(request)?;
-        check_protocol_range(self.get_protocol(), oldest, newest)
-            .map_err(Refusal::ProtocolVersion)?;
+        check_protocol_range(PEER_PROTOCOL, oldest, newest).map_err(Refusal::ProtocolVersion)?;
         let (header, body) = decode_header::<Header>(request)?;
         let cluster_ids = self.cluster_id.read().zip(header.cluster_id);
         if let Some((expected, received)) = cluster_ids

@@ -62,8 +62,8 @@ pub enum Rejection {
     OtherMasterKey,
     #[error("the peer has no `--master-key`")]
     NoMasterKey,
-    #[error("the peer runs a release before 0.4.0, which cannot prove its `--master-key`")]
-    UnprovenMasterKey,
+    #[error("the peer runs a release before 0.4.0")]
+    EarlierRelease,
 }
 
 /// The receiving side of a [`Network`].

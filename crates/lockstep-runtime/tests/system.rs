@@ -112,7 +112,6 @@ async fn nodes_without_a_cluster_secret_connect_if_they_share_a_master_key_or_ha
     let key_lists = [&[][..], &["old"], &["new", "old"], &["new"]];
     for (client_keys, server_keys) in key_lists.iter().flat_map(|a| key_lists.map(|b| (*a, b))) {
         let [client, server] = [client_keys, server_keys].map(TestNode::start_with_master_keys);
-        server.secrets.set_old_peers_accepted(true);
         let expected = client_keys.iter().any(|key| server_keys.contains(key))
             || (client_keys.is_empty() && server_keys.is_empty());
         let error = client.call_echo(&server.address).await.err();
@@ -137,7 +136,7 @@ async fn is_closed_within(stream: &mut TcpStream, duration: Duration) -> bool {
 }
 
 #[tokio::test]
-async fn old_peer_is_accepted_only_while_a_member_may_be_one() {
+async fn peer_that_cannot_prove_the_master_key_is_refused() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let old_address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -151,12 +150,6 @@ async fn old_peer_is_accepted_only_while_a_member_may_be_one() {
     let close_timeout = Duration::from_secs(20);
     assert!(is_closed_within(&mut connect_as_old_peer(&node).await, close_timeout).await);
 
-    assert!(!node.call_echo(&old_address).await.unwrap_err().is_rejection());
-    let mut stream = connect_as_old_peer(&node).await;
-    assert!(!is_closed_within(&mut stream, Duration::from_millis(500)).await);
-
-    node.secrets.set_old_peers_accepted(false);
-    assert!(is_closed_within(&mut stream, close_timeout).await);
     assert!(node.call_echo(&old_address).await.unwrap_err().is_rejection());
     assert!(is_closed_within(&mut connect_as_old_peer(&node).await, close_timeout).await);
 }

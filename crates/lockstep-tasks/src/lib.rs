@@ -40,6 +40,6 @@ pub use shards::build_shard_unavailable_error;
 pub use state::{
     FAULT_TOLERANT_MEMBER_COUNT, RecoveredBatch, SHARDS_VERSION, SplitBlocker, TaskState,
 };
-pub use state::{FLAG_WEBHOOK_ID, WEBHOOK_VERSION, Webhook, WebhookChange};
+pub use state::{FLAG_WEBHOOK_ID, Webhook, WebhookChange};
 pub use table::{DecodeError, RecordChange};
 pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};

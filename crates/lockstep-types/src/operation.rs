@@ -25,9 +25,6 @@ pub enum DocumentFormat {
 }
 
 impl DocumentFormat {
-    /// The first cluster version with [`Self::StrictCsv`].
-    pub const STRICT_CSV_VERSION: u32 = 4;
-
     pub fn is_csv(self) -> bool {
         matches!(self, Self::Csv { .. } | Self::StrictCsv { .. })
     }

@@ -12,11 +12,11 @@
 pub const ENGINE_VERSION: u32 = 5;
 
 /// The oldest cluster version in which this build registers tasks, and that its peers must support.
-pub const MIN_CLUSTER_VERSION: u32 = 3;
+pub const MIN_CLUSTER_VERSION: u32 = 4;
 
 pub const DATA_DIRECTORY: Format = Format::new("data directory", 2, 2);
-/// Releases 0.2.0 and 0.3.0 both speak version 2, so only version 3 rules out 0.2.0.
-pub const PEER_PROTOCOL: Format = Format::new("peer protocol", 2, 3);
+/// Releases before 0.4.0 speak only older versions.
+pub const PEER_PROTOCOL: Format = Format::new("peer protocol", 3, 3);
 /// The calls of a read to other shards. Their fields have no names, so any change needs a new version.
 pub const PARTIAL_SEARCH: Format = Format::new("call to a shard", 1, 1);
 pub const LOG_STORE: Format = Format::new("Raft log", 2, 2);

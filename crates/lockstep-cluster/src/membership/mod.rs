@@ -25,7 +25,7 @@ pub(crate) use splits::admit_split;
 pub(crate) use voters::{VoterChanges, find_role_blocker, find_shrink_blocker};
 
 use crate::background_tasks::BackgroundTasks;
-use crate::cluster_version::{run_protocol_changes, run_version_changes};
+use crate::cluster_version::run_version_changes;
 use crate::node_context::NodeContext;
 use crate::write::Writer;
 
@@ -49,9 +49,6 @@ impl Membership {
         tasks.spawn_with(&voters, async |voters| voters.run_voter_changes().await);
         tasks.spawn_with(node, async |node| {
             run_version_changes(&node.config, &node.consensus).await
-        });
-        tasks.spawn_with(node, async |node| {
-            run_protocol_changes(&node.consensus, &node.endpoint).await
         });
         tasks.spawn_with(writer, async |writer| shards::run_layout_changes(&writer).await);
         let delays = DelayMonitor::register(node);

@@ -24,7 +24,7 @@ pub(super) struct OpenSnapshot {
     #[serde(default)]
     pub receiver_id: NodeId,
     pub min_batch_count: u64,
-    /// False for release 0.3.0, which gets no offer because it cannot open this release's checkpoints.
+    /// Always true. A source of release 0.4.0 makes no offer without it.
     #[serde(default)]
     pub can_rebuild_sections: bool,
 }
@@ -108,8 +108,7 @@ impl SnapshotServer {
     }
 
     async fn handle_open_snapshot(self: Arc<Self>, request: OpenSnapshot) -> Option<SnapshotOffer> {
-        let OpenSnapshot { receiver_name, receiver_id, min_batch_count, can_rebuild_sections } =
-            request;
+        let OpenSnapshot { receiver_name, receiver_id, min_batch_count, .. } = request;
         let is_usable = |checkpoint: &Arc<Checkpoint>| {
             let batch_uid = checkpoint.position.batch_uid;
             batch_uid + 1 >= min_batch_count && self.has_same_state(receiver_id, batch_uid)
@@ -117,7 +116,6 @@ impl SnapshotServer {
         let newest = self
             .get_verified_checkpoint()
             .filter(is_usable)
-            .filter(|_| can_rebuild_sections)
             .filter(|_| receiver_name != self.context.name)?;
         let mut holds = self.holds.lock();
         let held = holds.remove(&receiver_name).map(|hold| hold.0).filter(is_usable);

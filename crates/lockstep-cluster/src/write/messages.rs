@@ -8,10 +8,8 @@ use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::arrival::ArrivalClaim;
-use super::previous_release::{ArrivalStamp, RetryDelay};
 use crate::ClusterConfig;
 use crate::apply::{Preparer, TaskCost};
-use crate::clock::BootTimestamp;
 use crate::replica::ReplicaContext;
 
 /// The slowest rate at which a node may store a payload, or a majority may fetch and sync it.
@@ -66,12 +64,9 @@ pub(super) struct Submission {
     /// A lower bound of when the first attempt of this term was sent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sent_at: Option<LeaderTime>,
-    /// These three fields are for release 0.3.0. See [`super::previous_release`].
+    /// Always zero. A leader of release 0.4.0 requires the field.
+    #[serde(default)]
     pub age: Duration,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_sent_at: Option<BootTimestamp>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub arrival_stamp: Option<ArrivalStamp>,
     /// The token of the last `Positioned`. `is_abandoned` was determined after that answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position_token: Option<u64>,
@@ -162,8 +157,6 @@ pub(super) enum WriteStatus {
     Duplicate(RequestId),
     /// A held write that no earlier write blocks, with the last registered task.
     Held(Option<TaskUid>),
-    /// The `Duplicate` of release 0.3.0.
-    Joined(RequestId, RetryDelay),
 }
 
 /// A client's idempotency key, for a write to `index_uid` or, if that is `None`, to any index.

@@ -62,7 +62,6 @@ mod arrival;
 mod commands;
 mod messages;
 mod pause;
-mod previous_release;
 mod registrar;
 mod submitter;
 

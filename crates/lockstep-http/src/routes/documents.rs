@@ -89,7 +89,7 @@ fn find_charset(request: &Request) -> Option<&str> {
     Some(label.trim().trim_matches('"'))
 }
 
-fn parse_document_format(api: &Api, request: &Request) -> ApiResult<DocumentFormat> {
+fn parse_document_format(request: &Request) -> ApiResult<DocumentFormat> {
     let delimiter = request.query.parse_with(
         "csvDelimiter",
         ErrorCode::InvalidDocumentCsvDelimiter,
@@ -108,15 +108,7 @@ fn parse_document_format(api: &Api, request: &Request) -> ApiResult<DocumentForm
     )?;
     match match_content_type(&request.head.headers, DOCUMENT_CONTENT_TYPES)? {
         CSV_CONTENT_TYPE if strict_mode.is_none() => Ok(DocumentFormat::Csv { delimiter }),
-        CSV_CONTENT_TYPE => match api.node.read_state(|state| state.cluster_version()) {
-            DocumentFormat::STRICT_CSV_VERSION.. => Ok(DocumentFormat::StrictCsv { delimiter }),
-            cluster_version => Err(api_error!(
-                ErrorCode::FeatureNotEnabled,
-                "`csvMode` needs cluster version {}, and the cluster has version \
-                 {cluster_version}. Upgrade every node first.",
-                DocumentFormat::STRICT_CSV_VERSION
-            )),
-        },
+        CSV_CONTENT_TYPE => Ok(DocumentFormat::StrictCsv { delimiter }),
         content_type if delimiter.is_some() || strict_mode.is_some() => Err(api_error!(
             ErrorCode::InvalidContentType,
             "`csvDelimiter` and `csvMode` require the Content-Type `{CSV_CONTENT_TYPE}`, not \
@@ -191,7 +183,7 @@ pub(super) async fn write_documents(
     request: &mut Request,
     access: &Access,
 ) -> ApiResult {
-    let format = parse_document_format(api, request)?;
+    let format = parse_document_format(request)?;
     let mut decoder = CharsetDecoder::new(find_charset(request))?;
     request.body.convert_chunks(move |chunk, is_last| {
         match decoder.decode_chunk(&chunk, is_last) {

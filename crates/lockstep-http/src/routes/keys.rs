@@ -25,9 +25,6 @@ use crate::request::Request;
 use crate::response::{ApiResult, api_error, build_empty_response, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp, parse_timestamp};
 
-/// A member of an earlier version would ignore a key's `priceLists` and `maxSearchesPerSecond`.
-const RESTRICTION_CLUSTER_VERSION: u32 = 4;
-
 const DEFAULT_KEYS: [(&str, &str, &[&str]); 3] = [
     (
         "Default Read-Only Admin API Key",
@@ -263,16 +260,6 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access
         ));
     }
     validate_permissions(&key.actions, &key.indexes)?;
-    let cluster_version = api.node.read_state(|state| state.cluster_version());
-    let name = (key.max_searches_per_second.map(|_| "maxSearchesPerSecond"))
-        .or(key.price_lists.first().map(|_| "priceLists"));
-    if let Some(name) = name.filter(|_| cluster_version < RESTRICTION_CLUSTER_VERSION) {
-        return Err(api_error!(
-            FeatureNotEnabled,
-            "`{name}` needs cluster version {RESTRICTION_CLUSTER_VERSION}, and the cluster has \
-             version {cluster_version}. Upgrade every node first."
-        ));
-    }
     if key.uid.is_empty() {
         key.uid = Uuid::new_v4().to_string();
     }

@@ -23,9 +23,6 @@ use crate::rule_windows::{create_change_request, create_rule_request};
 use crate::timestamp::{DateTimeText, format_timestamp};
 use crate::write::submit_request;
 
-/// The first cluster version with search rules.
-const SEARCH_RULES_VERSION: u32 = 4;
-
 #[derive(Serialize, JsonSchema)]
 #[serde(rename = "SearchRule", rename_all = "camelCase")]
 pub(super) struct RuleObject {
@@ -117,14 +114,6 @@ async fn submit_rule_task(
     task: TaskRequest,
     (change, details): (Option<RuleChange>, Value),
 ) -> ApiResult {
-    let cluster_version = api.node.read_state(|state| state.cluster_version());
-    if cluster_version < SEARCH_RULES_VERSION {
-        return Err(api_error!(
-            FeatureNotEnabled,
-            "Search rules need cluster version {SEARCH_RULES_VERSION}, and the cluster has version \
-             {cluster_version}. Upgrade every node first."
-        ));
-    }
     submit_request(api, request, task, change.map(|it| serialize_json(&it).into()), details).await
 }
 

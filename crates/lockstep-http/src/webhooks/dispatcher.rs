@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use lockstep_tasks::{FLAG_WEBHOOK_ID, TaskState, WEBHOOK_VERSION, Webhook, WebhookChange};
+use lockstep_tasks::{FLAG_WEBHOOK_ID, TaskState, Webhook, WebhookChange};
 use lockstep_types::TaskUid;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -103,7 +103,6 @@ async fn commit_updates(api: &Api, positions: &Positions, first_uid: TaskUid) ->
     }
     if let Some(target) = &api.config.task_webhook
         && webhooks.iter().all(|webhook| webhook.id != FLAG_WEBHOOK_ID)
-        && api.node.read_state(TaskState::cluster_version) >= WEBHOOK_VERSION
     {
         let webhook = target.seal(FLAG_WEBHOOK_ID, select_sealing_key(api).await)?;
         changes.push(WebhookChange::Create(Webhook { next_task_uid: first_uid, ..webhook }));

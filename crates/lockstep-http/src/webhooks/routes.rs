@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hyper::StatusCode;
 use lockstep_parameters::{Fields, Members, Parameters};
-use lockstep_tasks::{FLAG_WEBHOOK_ID, WEBHOOK_VERSION, Webhook, WebhookChange};
+use lockstep_tasks::{FLAG_WEBHOOK_ID, Webhook, WebhookChange};
 use lockstep_types::ErrorCode::*;
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -133,15 +133,7 @@ pub(crate) async fn create_webhook(api: &Api, request: &mut Request, access: &Ac
     if !api.pass_read_barrier().await {
         return Err(api_error!(NoQuorum, "No leader confirms this node's state. Retry."));
     }
-    let (cluster_version, next_task_uid) =
-        api.node.read_state(|state| (state.cluster_version(), state.next_unfinished_task_uid()));
-    if cluster_version < WEBHOOK_VERSION {
-        return Err(api_error!(
-            FeatureNotEnabled,
-            "Webhooks need cluster version {WEBHOOK_VERSION}, and the cluster has version \
-             {cluster_version}. Upgrade every node first."
-        ));
-    }
+    let next_task_uid = api.node.read_state(|state| state.next_unfinished_task_uid());
     let webhook = target.seal(Uuid::new_v4().as_u128(), select_sealing_key(api).await)?;
     let object = render_webhook(api, &webhook);
     commit_change(api, access, WebhookChange::Create(Webhook { next_task_uid, ..webhook })).await?;

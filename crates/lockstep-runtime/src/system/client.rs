@@ -208,10 +208,7 @@ async fn run_connection(
     outgoing: mpsc::Receiver<Frame>,
 ) {
     let result = match connect_stream(&resolver, &address, lane, &secrets.get_credentials()).await {
-        Ok(Session { stream, idle_timeout, secret_id }) => {
-            if secret_id.is_none() {
-                secrets.record_unauthenticated_call();
-            }
+        Ok(Session { stream, idle_timeout, .. }) => {
             let _ = state.handshake.set(Ok(()));
             let exchange = connection::exchange_frames(stream, idle_timeout, outgoing, |frame| {
                 if let Some(responder) = state.calls.lock().responders.remove(&frame.call_id) {

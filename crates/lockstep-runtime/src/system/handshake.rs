@@ -15,15 +15,13 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::connection::BoxStream;
-use super::tls::{Credentials, OldPeerPolicy, PeerTls};
+use super::tls::{Credentials, PeerTls};
 use crate::Rejection;
 use crate::endpoint::check_protocol_range;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAGIC: &[u8; 8] = b"LOCKSTEP";
 const FIXED_PREAMBLE_BYTES: usize = 14;
-/// The first protocol version in which a peer proves its master key.
-const MASTER_KEY_PROTOCOL_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Side {
@@ -66,7 +64,7 @@ async fn run_handshake(
     credentials: &Credentials,
     idle_timeout_seconds: u8,
 ) -> Result<Session, HandshakeError> {
-    let Credentials { cluster_secrets: secrets, master_keys, old_peer_policy } = credentials;
+    let Credentials { cluster_secrets: secrets, master_keys } = credentials;
     stream.set_nodelay(true)?;
     let mut preamble = MAGIC.to_vec();
     preamble.put_u16_le(PEER_PROTOCOL.current as u16);
@@ -81,6 +79,9 @@ async fn run_handshake(
         HandshakeError::Incompatible("the other end is not a Lockstep peer port".into())
     })?;
     let (newest, oldest) = (fields.get_u16_le().into(), fields.get_u16_le().into());
+    if newest < PEER_PROTOCOL.oldest_readable {
+        return Err(Rejection::EarlierRelease.into());
+    }
     check_protocol_range(PEER_PROTOCOL, oldest, newest).map_err(HandshakeError::Incompatible)?;
     let peer_ids = read_secret_ids(&mut stream, fields.get_u8()).await?;
     let idle_timeout = Duration::from_secs(fields.get_u8().max(idle_timeout_seconds).into());
@@ -90,14 +91,8 @@ async fn run_handshake(
         let rejection =
             if is_one_sided { Rejection::OneClusterSecret } else { Rejection::OtherClusterSecret };
         Some(select_secret(side, secrets, &peer_ids).ok_or(rejection)?)
-    } else if newest >= MASTER_KEY_PROTOCOL_VERSION {
-        exchange_master_keys(&mut stream, side, master_keys).await?
     } else {
-        match (old_peer_policy, side) {
-            (OldPeerPolicy::Accept, _) | (OldPeerPolicy::CallOnly, Side::Caller) => None,
-            _ if master_keys.is_empty() => None,
-            _ => return Err(Rejection::UnprovenMasterKey.into()),
-        }
+        exchange_master_keys(&mut stream, side, master_keys).await?
     };
     let Some(secret) = secret else {
         return Ok(Session { stream: Box::new(stream), idle_timeout, secret_id: None });

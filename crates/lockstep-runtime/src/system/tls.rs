@@ -25,23 +25,11 @@ const ID_DERIVATION_CONTEXT: &str = "lockstep 2027-01 cluster secret id";
 /// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Whether a node that authenticates by its master key talks to a peer of release 0.3.0, which
-/// cannot prove one.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum OldPeerPolicy {
-    /// The node does not know its cluster's members. It accepts such peers once it has called one.
-    #[default]
-    CallOnly,
-    Accept,
-    Refuse,
-}
-
 /// Each list has the preferred secret first.
 #[derive(Clone, Default)]
 pub(super) struct Credentials {
     pub cluster_secrets: Arc<[PeerTls]>,
     pub master_keys: Arc<[PeerTls]>,
-    pub old_peer_policy: OldPeerPolicy,
 }
 
 /// The secrets of a node. Two nodes connect if they have a cluster secret in common. If neither has
@@ -68,26 +56,6 @@ impl ClusterSecrets {
         Ok(true)
     }
 
-    /// Sets whether a peer of release 0.3.0 connects without proving the master key.
-    pub fn set_old_peers_accepted(&self, is_accepted: bool) {
-        let policy = if is_accepted { OldPeerPolicy::Accept } else { OldPeerPolicy::Refuse };
-        self.replace_policy(|current| current != policy, policy);
-    }
-
-    pub(super) fn record_unauthenticated_call(&self) {
-        self.replace_policy(|current| current == OldPeerPolicy::CallOnly, OldPeerPolicy::Accept);
-    }
-
-    fn replace_policy(&self, is_replaced: impl Fn(OldPeerPolicy) -> bool, policy: OldPeerPolicy) {
-        self.0.send_if_modified(|current| {
-            let changes = !current.master_keys.is_empty() && is_replaced(current.old_peer_policy);
-            if changes {
-                *current = Credentials { old_peer_policy: policy, ..(**current).clone() }.into();
-            }
-            changes
-        });
-    }
-
     pub(super) fn get_credentials(&self) -> Arc<Credentials> {
         self.0.borrow().clone()
     }
@@ -96,7 +64,7 @@ impl ClusterSecrets {
     pub(super) async fn wait_for_removal(&self, secret_id: Option<u64>) {
         let is_removed = |it: &Arc<Credentials>| match secret_id {
             Some(id) => it.cluster_secrets.iter().chain(&*it.master_keys).all(|tls| tls.id != id),
-            None => !it.cluster_secrets.is_empty() || it.old_peer_policy == OldPeerPolicy::Refuse,
+            None => !it.cluster_secrets.is_empty(),
         };
         drop(self.0.subscribe().wait_for(is_removed).await);
     }

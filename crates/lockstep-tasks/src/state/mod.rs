@@ -29,7 +29,7 @@ use self::retention::{set_voters, update_retention};
 pub use self::shard_recovery::RecoveredBatch;
 pub use self::splits::{FAULT_TOLERANT_MEMBER_COUNT, SHARDS_VERSION, SplitBlocker};
 use self::webhooks::update_webhook;
-pub use self::webhooks::{FLAG_WEBHOOK_ID, WEBHOOK_VERSION, Webhook, WebhookChange};
+pub use self::webhooks::{FLAG_WEBHOOK_ID, Webhook, WebhookChange};
 use crate::history::TaskTable;
 use crate::idempotency::IdempotencyTable;
 use crate::layout::Layout;

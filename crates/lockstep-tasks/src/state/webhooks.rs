@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::api_keys::check_authorizing_key;
 use crate::{ApiKeyIdentity, Reply, TaskState};
 
-/// The first cluster version with webhooks.
-pub const WEBHOOK_VERSION: u32 = 4;
-
 /// The id of the webhook that the leader's flags define. It does not count toward the limit.
 pub const FLAG_WEBHOOK_ID: u128 = 0;
 

@@ -4,14 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use lockstep_cluster::consensus::Consensus;
 use lockstep_runtime::system::ClusterSecrets;
 
 use crate::secret::load_secret;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// A member that supports this cluster version proves its master key.
-const MASTER_KEY_PROOF_VERSION: u32 = 4;
 
 #[derive(Clone, Default, clap::Args)]
 pub struct ClusterSecretOptions {
@@ -70,17 +67,5 @@ impl ClusterSecretOptions {
         };
         std::thread::Builder::new().name("cluster-secret".into()).spawn(reload_secrets)?;
         Ok(secrets)
-    }
-}
-
-/// Accepts peers that cannot prove the master key only while a member may be one. Never returns.
-pub async fn follow_member_versions(secrets: ClusterSecrets, consensus: Consensus) {
-    let mut views = consensus.watch_view();
-    loop {
-        let view = views.borrow_and_update().clone();
-        if let Some(version) = view.members.values().map(|member| member.engine_version).min() {
-            secrets.set_old_peers_accepted(version < MASTER_KEY_PROOF_VERSION);
-        }
-        views.changed().await.expect("`consensus` holds the sender");
     }
 }

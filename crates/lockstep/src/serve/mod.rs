@@ -112,10 +112,8 @@ pub fn run_node(options: ServeOptions) -> Result<()> {
             open_engine(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine).await?;
         let master_keys = Vec::from_iter(http.master_key.iter().chain(&http.previous_master_key));
         let secrets = cluster_secret.watch_secrets(&master_keys)?;
-        let runtime =
-            lockstep_runtime::system::create_runtime(peer_listener, Some(secrets.clone()))?;
+        let runtime = lockstep_runtime::system::create_runtime(peer_listener, Some(secrets))?;
         let node = Node::start(cluster, runtime, engine.clone()).await?;
-        tokio::spawn(cluster_secret::follow_member_versions(secrets, node.consensus().clone()));
         anyhow::Ok((node, engine))
     };
     // The start waits for as long as the disk fails.

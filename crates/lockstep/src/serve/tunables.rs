@@ -125,7 +125,7 @@ define_tunables! {
         "How long a task read waits for the leader before it is answered as stale";
     membership_timeout_ms(1) => cluster.membership_timeout:
         "How long a removal or a leadership transfer may take";
-    max_cluster_version(3) => cluster.max_cluster_version:
+    max_cluster_version(4) => cluster.max_cluster_version:
         "Holds the cluster version at this value, so that an upgrade can still be rolled back";
     max_task_history(1) => cluster.max_task_history:
         "Finished tasks beyond this count are pruned";

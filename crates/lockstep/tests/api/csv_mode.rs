@@ -34,10 +34,9 @@ async fn an_upload_with_two_readings_needs_strict_mode() -> Result<()> {
 }
 
 #[tokio::test]
-async fn strict_mode_needs_csv_and_cluster_version_4() -> Result<()> {
-    let (_cluster, client) = start_cluster(1, &["--max-cluster-version", "3"]).await?;
+async fn strict_mode_needs_csv() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
     for (mode, content_type, status, code) in [
-        ("strict", "text/csv", 400, "feature_not_enabled"),
         ("loose", "text/csv", 400, "invalid_document_csv_mode"),
         ("strict", JSON, 415, "invalid_content_type"),
     ] {

@@ -77,7 +77,7 @@ async fn a_synonym_is_validated_against_acknowledged_settings() -> Result<()> {
 
 #[tokio::test]
 async fn retry_of_a_synonym_change_has_an_unknown_outcome_without_a_majority() -> Result<()> {
-    let (mut cluster, client) = start_cluster(3, &["--max-cluster-version", "3"]).await?;
+    let (mut cluster, client) = start_cluster(3, &["--max-cluster-version", "4"]).await?;
     let stop_words_path = "/indexes/parts/settings/stop-words";
     client.run_task(Method::PUT, stop_words_path, &json!(["or"])).await?;
     cluster.verify_convergence().await?;

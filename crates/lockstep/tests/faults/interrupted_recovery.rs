@@ -114,8 +114,8 @@ async fn search_for_a_task_that_a_recovery_has_lost_is_refused() -> Result<()> {
 async fn restore_and_recovery_refuse_a_state_above_the_maximum_cluster_version() -> Result<()> {
     let mut cluster = start_cluster(1).await?;
     let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
-    lockstep_verify::wait_until("the cluster version exceeds 3", async || {
-        anyhow::ensure!(client.get_json("/cluster").await?["clusterVersion"].as_u64() > Some(3));
+    lockstep_verify::wait_until("the cluster version exceeds 4", async || {
+        anyhow::ensure!(client.get_json("/cluster").await?["clusterVersion"].as_u64() > Some(4));
         Ok(())
     })
     .await?;
@@ -126,9 +126,9 @@ async fn restore_and_recovery_refuse_a_state_above_the_maximum_cluster_version()
         if command[0] == "restore" {
             cluster.wipe_disk(0)?;
         }
-        let arguments = [command, ["--max-cluster-version", "3"]].concat();
+        let arguments = [command, ["--max-cluster-version", "4"]].concat();
         let error = run_on_data_directory(&cluster, 0, &arguments).await.unwrap_err();
-        assert!(error.to_string().contains("supports versions up to 3"), "{error}");
+        assert!(error.to_string().contains("supports versions up to 4"), "{error}");
         run_on_data_directory(&cluster, 0, &command).await?;
         cluster.verify_convergence().await?;
         assert_eq!(read_ids(&client).await?, [0]);

@@ -1,7 +1,5 @@
 //! The first task of a cluster.
 
-use lockstep_runtime::{Lane, Refusal};
-use lockstep_types::encoding::decode_tagged;
 use lockstep_types::versions::{ENGINE_VERSION, MIN_CLUSTER_VERSION};
 
 use super::client_operations::{SMALL_BYTES, create_request};
@@ -25,21 +23,12 @@ fn first_batch_has_the_newest_version() {
     }
 }
 
-/// Whether the host `index` refuses a request for its protocol version, that of release 0.2.0.
-fn refuses_protocol_version_2(simulation: &mut Simulation, index: usize) -> bool {
-    simulation.call_node(index, |node| async move {
-        let address = &node.config().peers[&node.config().name];
-        let reply = node.runtime().network.call(address, Lane::Control, vec![2, 2].into()).await;
-        matches!(decode_tagged(&reply.unwrap()), Ok(Err::<(), _>(Refusal::ProtocolVersion(_))))
-    })
-}
-
 #[test]
-fn absent_member_of_version_2_is_refused_and_delays_no_write() {
+fn absent_member_of_version_3_delays_no_write() {
     for seed in 0..SEED_COUNT {
         let result = crate::run_isolated(seed, move || {
             let (mut simulation, old) = (create_simulation(seed, HOST_COUNT), HOST_COUNT - 1);
-            simulation.hosts[old].config.max_cluster_version = 2;
+            simulation.hosts[old].config.max_cluster_version = 3;
             simulation.wait_until(|simulation| simulation.find_leader().is_some());
             simulation.crash_host(old);
             simulation.time_completion(0);
@@ -48,12 +37,10 @@ fn absent_member_of_version_2_is_refused_and_delays_no_write() {
             assert_eq!(version, Some(MIN_CLUSTER_VERSION));
             simulation.run_for_millis(3000);
             assert_eq!(simulation.get_cluster_version(0), MIN_CLUSTER_VERSION);
-            assert!((0..old).all(|index| refuses_protocol_version_2(&mut simulation, index)));
 
             simulation.hosts[old].config.max_cluster_version = ENGINE_VERSION;
             simulation.start_hosts(&[old]);
             simulation.wait_until(|it| it.get_cluster_version(old) == ENGINE_VERSION);
-            assert!(!refuses_protocol_version_2(&mut simulation, old));
         });
         result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }

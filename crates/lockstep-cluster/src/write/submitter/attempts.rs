@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lockstep_runtime::Lane;
-use lockstep_tasks::{TaskState, TaskSummary};
+use lockstep_tasks::TaskSummary;
 use lockstep_types::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use super::request::ClientState;
 use super::shared_poll::{SharedPoll, Subscription};
-use crate::clock::LEADER_TIME_VERSION;
 use crate::consensus::ClusterView;
 use crate::leader_call::{AttemptError, LeaderRequest};
 use crate::node_context::NodeContext;
@@ -23,7 +22,6 @@ use crate::write::arrival::ArrivalClaim;
 use crate::write::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_stopped_clock_error,
 };
-use crate::write::previous_release::{ArrivalStamp, estimate_boot_time};
 use crate::write::registrar::Registrar;
 
 /// What the writes of one node share.
@@ -73,13 +71,6 @@ impl LeaderRequest for SubmitTask {
         submission.sent_at = clock.has_time(view.term).then(|| clock.bound_time(sent_at));
         submission.arrival =
             local.arrival_period.as_ref().map(|it| ArrivalClaim::new(context, view.term, it));
-        if context.consensus.read_state(TaskState::cluster_version) < LEADER_TIME_VERSION {
-            submission.age = context.get_time() - local.started_at;
-            submission.first_sent_at =
-                estimate_boot_time(context, view.leader_id, sent_at).map(|time| time.lower_bound);
-            submission.arrival_stamp =
-                submission.arrival.map(|claim| ArrivalStamp::new(context, view.leader_id, claim));
-        }
     }
 
     async fn execute_request(
@@ -148,7 +139,7 @@ impl SubmitTask {
                     wait.await.map_err(|error| build_unknown_outcome_error(&error))?;
                 }
                 WriteStatus::Queued => self.submission.is_queued = true,
-                WriteStatus::Duplicate(id) | WriteStatus::Joined(id, _) => {
+                WriteStatus::Duplicate(id) => {
                     // The position and the arrival are those of the original request.
                     (self.submission.request_id, self.local.arrival_period) = (id, None);
                     self.submission.is_queued = true;

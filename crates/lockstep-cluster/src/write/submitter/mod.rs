@@ -204,7 +204,7 @@ impl Writer {
         SubmitTask { submission, local }.register_task(&self.submitter).await
     }
 
-    /// A leader of release 0.3.0 may still register tasks under the rules of an older version.
+    /// A leader of release 0.4.0 may still register tasks under the rules of cluster version 3.
     async fn wait_for_cluster_version(&self) -> Result<(), ApiError> {
         let mut applied = self.node.consensus.watch_applied();
         let wait = async {

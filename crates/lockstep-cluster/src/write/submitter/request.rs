@@ -137,8 +137,6 @@ pub(super) fn build_submission(
         arrival: None,
         sent_at: None,
         age: Duration::ZERO,
-        first_sent_at: None,
-        arrival_stamp: None,
         position_token: None,
         declared_bytes: 0,
         changes_version_attribute: request.changes_version_attribute,

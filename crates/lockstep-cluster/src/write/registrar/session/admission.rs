@@ -14,7 +14,6 @@ use super::Session;
 use crate::leader_call::AttemptError;
 use crate::write::messages::{Intent, Submission, WriteStatus, build_abandoned_error};
 use crate::write::pause::MAX_PAUSE;
-use crate::write::previous_release::resolve_timestamp;
 use crate::write::registrar::conflicts::Scope;
 use crate::write::registrar::entry::{Confirmation, Doubt, Entry, Listing, Outcome, WriteState};
 use crate::write::registrar::order::{OrderedWrite, Phase, Position};
@@ -33,7 +32,7 @@ pub(in crate::write::registrar) struct Attempt {
 impl Attempt {
     /// When the write arrived on the boot clock, if the attempt was not delayed.
     pub fn estimate_arrival(&self) -> Duration {
-        let age = self.submission.arrival.map_or(self.submission.age, |claim| claim.min_age);
+        let age = self.submission.arrival.map_or(Duration::ZERO, |claim| claim.min_age);
         self.received_at.saturating_sub(age)
     }
 }
@@ -94,10 +93,7 @@ impl Session<'_> {
 
     pub(super) fn handle_attempt(&mut self, attempt: Attempt) {
         let Attempt { mut submission, received_at, deadline, responder } = attempt;
-        let latest = match self.read_times(&mut submission, received_at) {
-            Ok(latest) => latest,
-            Err(error) => return drop(responder.send(Err(error))),
-        };
+        let latest = self.read_times(&mut submission, received_at);
         // A task that changes no index has no order to keep.
         let latest = latest.filter(|_| !submission.index_uids.is_empty());
         let (id, intent) = (submission.request_id, submission.intent);
@@ -170,28 +166,16 @@ impl Session<'_> {
         &self,
         submission: &mut Submission,
         received_at: Duration,
-    ) -> Result<Option<ArrivalBound>, AttemptError> {
+    ) -> Option<ArrivalBound> {
         let context = &*self.registrar.context;
         let clock = context.consensus.leader_clock();
-        if let (None, Some(stamp)) = (submission.arrival, submission.arrival_stamp) {
-            submission.arrival =
-                stamp.convert_to_claim(context, self.term).filter(|_| stamp.retry_delay.is_none());
-            let needs_arrival = !(submission.is_heartbeat || submission.intent == Intent::Abandon);
-            if needs_arrival && submission.arrival.is_none() && stamp.retry_delay.is_none() {
-                return Err(AttemptError::from_transient_cause(
-                    "this node cannot read the leader's clock",
-                ));
-            }
-        }
-        let sent_at = submission.first_sent_at.and_then(|time| resolve_timestamp(context, time));
-        submission.sent_at = submission.sent_at.or(sent_at.map(|time| clock.bound_time(time)));
         let elapsed = context.get_time() - received_at;
         let term_start = LeaderTime::from_term_start(self.term);
         let now = clock.read_own_time(self.term).subtract_duration(elapsed);
         let is_late = |time: LeaderTime| time.max(term_start).add_duration(MAX_PAUSE) < now;
         submission.is_abandoned |= !(submission.is_queued || submission.is_heartbeat)
             && submission.sent_at.is_some_and(is_late);
-        Ok(submission.arrival.map(|claim| claim.compute_latest(now)))
+        submission.arrival.map(|claim| claim.compute_latest(now))
     }
 
     /// Fails if the write is given up. An attempt confirms the write if it was sent after the submitter

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use lockstep_payload::PayloadError;
-use lockstep_tasks::TaskState;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -20,7 +19,6 @@ use crate::write::registrar::order::Position;
 /// thousand together, all of which would time out.
 const MAX_LISTED_STORE_COUNT: usize = 32;
 
-const GROUP_CLUSTER_VERSION: u32 = 4;
 /// Up to this size, a member has space for either all payloads of a group or none.
 const MAX_GROUPED_PAYLOAD_BYTES: u64 = 16 << 10;
 const MAX_GROUP_BYTES: u64 = 128 << 10;
@@ -78,9 +76,7 @@ impl Session<'_> {
         // A deletion may use space that the other payloads must leave free.
         let joins_group = !(is_listed || store.is_deletion())
             && store.get_upload().is_inline()
-            && size_bytes <= MAX_GROUPED_PAYLOAD_BYTES
-            && registrar.context.consensus.read_state(TaskState::cluster_version)
-                >= GROUP_CLUSTER_VERSION;
+            && size_bytes <= MAX_GROUPED_PAYLOAD_BYTES;
         let mut handle = None;
         if joins_group {
             self.stores.group.push(store);
