@@ -19,9 +19,12 @@ So there are three sets of deletion rules, not two: cluster version 3 on the col
 the second spelling of an instant. `release-0.2.0-forked`, made with `--forked`, is a node that has lost
 tasks of its backup.
 
+`release-0.4.0` and `release-0.4.0-shards` (`--shards`: six killed nodes, with a split between the rounds) add price lists,
+element filters, search rules, undelivered webhooks, and the writes whose results cluster version 5 changes.
+
 **Wrong guesses.** The first fixtures changed `searchableAttributes` in the replayed round. That
 reindexes the text, so it would have hidden a checkpoint that is not rebuilt; another index now gets that
 change. The first comparison found no difference in the text of 0.2.0, because it created its new index
 before the cluster version had risen. It now waits, and 16 searches differed before the rebuild existed.
 
-**Cost.** 1.5 MB of fixtures, and about 20 s for six tests.
+**Cost.** 3.8 MB of fixtures, and about 50 s for eight tests.

@@ -1,9 +1,10 @@
-//! Opens the data directories and backups of releases 0.2.0 and 0.3.0.
+//! Opens the data directories and backups of releases 0.2.0 to 0.4.0.
 //!
 //! The example `create_fixture` of `lockstep-verify` has made each fixture with the released
 //! binaries, and recorded their answers. Only the log or the archive has the last tasks, whose
 //! results depend on the rules of their release.
 
+use std::fs::remove_dir_all;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -14,8 +15,11 @@ use serde_json::{Map, Value, json};
 use crate::format_versions::{assert_contains, read_answers, unpack_archive};
 use crate::support::*;
 
-/// The last one is a cluster of 0.2.0 that 0.3.0 has upgraded and written to.
-const FIXTURE_NAMES: [&str; 3] = ["release-0.2.0", "release-0.3.0", "release-0.2.0-to-0.3.0"];
+/// The third one is a cluster of 0.2.0 that 0.3.0 has upgraded and written to.
+const FIXTURE_NAMES: [&str; 4] =
+    ["release-0.2.0", "release-0.3.0", "release-0.2.0-to-0.3.0", "release-0.4.0"];
+/// Nodes 0 to 2 are the voters, and nodes 3 to 5 are shard 1.
+const SHARDED_FIXTURE_NAME: &str = "release-0.4.0-shards";
 
 type Answers = Map<String, Value>;
 
@@ -76,23 +80,68 @@ async fn an_upgrade_that_is_killed_repeatedly_completes() -> Result<()> {
     Ok(())
 }
 
+/// Archived tasks run again, in new batches. An archive of 0.4.0 has no webhooks.
+fn remove_unarchived_answers(answers: &mut Answers) {
+    if let Some(webhooks) = answers.get_mut("/webhooks") {
+        let is_in_generation = |it: &Value| it["url"].as_str().unwrap().ends_with("/round-0");
+        webhooks["results"].as_array_mut().unwrap().retain(is_in_generation);
+    }
+    answers.remove("/batches?limit=1000");
+    for task in answers["/tasks?limit=1000"]["results"].as_array_mut().unwrap() {
+        for field in ["batchUid", "startedAt", "finishedAt", "duration"] {
+            task.as_object_mut().unwrap().remove(field);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_backup_with_an_archive_restores_whole() -> Result<()> {
     for name in FIXTURE_NAMES {
         let (mut cluster, mut answers) = unpack_fixture(name).await?;
         let directory = cluster.get_data_directory(0);
-        std::fs::remove_dir_all(directory)?;
+        remove_dir_all(directory)?;
         let backup = directory.with_file_name("backup");
         let [backup, directory] = [&backup, directory].map(|path| path.to_str().unwrap());
         cluster.run_command(&["restore", backup, "--name", "n0", "--data-dir", directory]).await?;
-        // Archived tasks run again, in new batches.
-        answers.remove("/batches?limit=1000");
-        for task in answers["/tasks?limit=1000"]["results"].as_array_mut().unwrap() {
-            for field in ["batchUid", "startedAt", "finishedAt", "duration"] {
-                task.as_object_mut().unwrap().remove(field);
+        remove_unarchived_answers(&mut answers);
+        check_upgraded_node(name, &mut cluster, &answers).await?;
+    }
+    Ok(())
+}
+
+/// One test, because both clusters have the same cluster id and know the same former addresses.
+#[tokio::test]
+async fn a_cluster_with_shards_opens_and_restores_whole() -> Result<()> {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::create(create_options(3, &[])).await?;
+        let directory = cluster.get_scratch_directory();
+        unpack_archive(SHARDED_FIXTURE_NAME, &directory)?;
+        let mut answers = read_answers(&directory)?;
+        if is_restored {
+            remove_unarchived_answers(&mut answers);
+            (0..6).try_for_each(|node| remove_dir_all(directory.join(format!("n{node}/data"))))?;
+            for name in ["n0", "n3"] {
+                let paths = [directory.join("backup"), directory.join(name).join("data")];
+                let [backup, data] = paths.each_ref().map(|path| path.to_str().unwrap());
+                cluster
+                    .run_command(&["restore", backup, "--name", name, "--data-dir", data])
+                    .await?;
             }
         }
-        check_upgraded_node(name, &mut cluster, &answers).await?;
+        for _ in 0..3 {
+            cluster.join_node(0, &["--non-voting"])?;
+        }
+        cluster.verify_convergence().await?;
+        cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+        let client = cluster.get_client(0);
+        wait_until("both shards take writes", async || {
+            let status = client.get_json("/cluster").await?;
+            let is_suspended = |shard: &Value| shard["isSuspended"] != false;
+            ensure!(!status["shards"].as_array().unwrap().iter().any(is_suspended), "{status}");
+            Ok(())
+        })
+        .await?;
+        check_upgraded_node(SHARDED_FIXTURE_NAME, &mut cluster, &answers).await?;
     }
     Ok(())
 }
@@ -174,4 +223,9 @@ async fn an_index_of_0_3_0_answers_like_a_new_one() {
 #[tokio::test]
 async fn an_index_of_0_2_0_that_0_3_0_has_upgraded_answers_like_a_new_one() {
     compare_with_new_indexes(FIXTURE_NAMES[2]).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_index_of_0_4_0_answers_like_a_new_one() {
+    compare_with_new_indexes(FIXTURE_NAMES[3]).await.unwrap();
 }

@@ -6,10 +6,16 @@
 //! - `data/`, in which only the log has the last round;
 //! - `backup/`, whose generation has the first round and whose archive has the others;
 //! - `answers.json`, the responses of the last binary, by path.
+//!
+//! With `--shards`, `n0/data/` to `n5/data/` replace `data/`. The last three are shard 1, which a split
+//! creates after the first round.
 
+mod features;
 mod writes;
 
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -17,10 +23,16 @@ use lockstep_verify::{Client, Cluster, ClusterOptions, Method, Response, wait_un
 use serde_json::{Map, Value, json};
 use tokio::process::Command;
 
+use self::features::list_feature_writes;
 use self::writes::{Write, list_writes};
 
 /// The values of API keys derive from it, so the tests use the same one.
 const MASTER_KEY: &str = "master-key-of-the-api-tests";
+/// The first cluster version with the writes of `features`, webhooks and shards.
+const FEATURE_VERSION: u64 = 4;
+
+static RECEIVER: LazyLock<TcpListener> =
+    LazyLock::new(|| TcpListener::bind("127.0.0.1:0").expect("a loopback port is free"));
 
 #[derive(Parser)]
 struct Arguments {
@@ -30,6 +42,9 @@ struct Arguments {
     /// Instead creates a node with the first binary that has lost tasks of its backup.
     #[arg(long)]
     forked: bool,
+    /// Creates a cluster of two shards with one binary.
+    #[arg(long, conflicts_with = "forked")]
+    shards: bool,
     /// Released `lockstep` binaries, oldest first.
     #[arg(required = true)]
     binaries: Vec<PathBuf>,
@@ -38,7 +53,15 @@ struct Arguments {
 /// Returns the uid of the last task. Prints each write that is refused or whose task fails.
 async fn run_round(client: &Client, round: usize) -> Result<u64> {
     let mut last_task_uid = 0;
-    for Write { method, path, content_type, body } in list_writes(round) {
+    let mut writes = Vec::from_iter(list_writes(round));
+    if has_features(client).await? {
+        // It never answers, so the webhook's tasks stay undelivered.
+        let url = format!("http://{}/round-{round}", RECEIVER.local_addr()?);
+        let webhook = json!({"url": url, "headers": {"X-Round": round.to_string()}});
+        client.send_json(Method::POST, "/webhooks", &webhook).await?.into_success()?;
+        writes.extend(list_feature_writes(round));
+    }
+    for Write { method, path, content_type, body } in writes {
         let request = client.build_request(method.clone(), &path);
         let response =
             Response::receive(request.header("Content-Type", content_type).body(body)).await?;
@@ -73,6 +96,10 @@ async fn get_status(client: &Client, pointer: &str) -> Result<Option<u64>> {
     Ok(client.get_json("/cluster").await?.pointer(pointer).and_then(Value::as_u64))
 }
 
+async fn has_features(client: &Client) -> Result<bool> {
+    Ok(get_status(client, "/clusterVersion").await? >= Some(FEATURE_VERSION))
+}
+
 async fn read_answers(client: &Client) -> Result<Map<String, Value>> {
     let paths = ["/indexes", "/tasks", "/batches", "/keys"].map(|it| format!("{it}?limit=1000"));
     let mut paths = Vec::from(paths);
@@ -81,13 +108,33 @@ async fn read_answers(client: &Client) -> Result<Map<String, Value>> {
         paths.push(format!("/indexes/{uid}/settings"));
         paths.push(format!("/indexes/{uid}/documents?limit=100000"));
     }
+    if has_features(client).await? {
+        paths.push("/webhooks".to_owned());
+        paths.extend((0..2).map(|round| format!("/dynamic-search-rules/kept-{round}")));
+        paths.push("/indexes/catalog/search?priceLists=east,wholesale&limit=100".to_owned());
+    }
     paths.push("/cluster/digest".to_owned());
     let mut answers = Map::new();
     for path in paths {
         let answer = client.get_json(&path).await?;
-        answers.insert(path, answer);
+        let is_search = path.contains("/search");
+        answers.insert(path, if is_search { json!({"hits": answer["hits"]}) } else { answer });
     }
     Ok(answers)
+}
+
+/// Moves and halves indexes into a new shard, and returns the uid of that task.
+async fn add_shard(cluster: &mut Cluster) -> Result<u64> {
+    for _ in 0..3 {
+        cluster.join_node(0, &["--non-voting"])?;
+    }
+    cluster.wait_until_fresh(&cluster.list_nodes()).await?;
+    let client = cluster.get_client(0);
+    let command = ["cluster", "split", "0", "--members", "n3,n4,n5", "--url", &client.url];
+    let indexes =
+        ["--move", "feeds", "--halve", "parts,catalog,prices,versioned,versioned-filters"];
+    cluster.run_command(&[&command[..], &indexes].concat()).await?;
+    get_status(&client, "/lastRegisteredTaskUid").await?.context("the cluster has no task")
 }
 
 /// Runs two rounds with `binary`, and returns its answers.
@@ -107,9 +154,14 @@ async fn run_release(
         Ok(version)
     })
     .await?;
-    let checkpoint_task_uid = run_round(&client, first_round).await?;
-    cluster.terminate_node(0).await?;
-    cluster.verify_convergence().await?;
+    let mut checkpoint_task_uid = run_round(&client, first_round).await?;
+    if cluster.list_nodes().len() > 1 {
+        checkpoint_task_uid = add_shard(cluster).await?;
+    }
+    for node in cluster.list_nodes() {
+        cluster.terminate_node(node).await?;
+        cluster.verify_convergence().await?;
+    }
 
     let mut follower = Command::new(binary);
     follower.args(["backup", backup_path, "--follow", "--url", &client.url]);
@@ -123,7 +175,7 @@ async fn run_release(
     let answers = read_answers(&client).await?;
     let actual_uid = get_status(&client, "/replica/checkpointTaskUid").await?;
     ensure!(actual_uid == Some(checkpoint_task_uid), "the checkpoint is at task {actual_uid:?}");
-    cluster.kill_node(0);
+    cluster.kill_nodes(&cluster.list_nodes());
     println!("checkpoint at task {checkpoint_task_uid}, last task {last_task_uid}");
     Ok(answers)
 }
@@ -155,12 +207,15 @@ async fn run_fork(cluster: &mut Cluster, backup_path: &str) -> Result<()> {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { output, forked, binaries } = Arguments::parse();
-    let options = ClusterOptions::new(&binaries[0]).with_node_count(1);
+    let Arguments { output, forked, shards, binaries } = Arguments::parse();
+    let options = ClusterOptions::new(&binaries[0]).with_node_count(if shards { 3 } else { 1 });
     let options = options.with_arguments(&["--checkpoint-interval-ms", "86400000"]);
-    let options = ClusterOptions { master_key: Some(MASTER_KEY.to_owned()), ..options };
+    // Releases without webhooks ignore the variable, and would refuse the flag.
+    let environment = vec![("LOCKSTEP_ALLOWED_IP_NETWORKS".to_owned(), "127.0.0.1/32".to_owned())];
+    let options =
+        ClusterOptions { master_key: Some(MASTER_KEY.to_owned()), environment, ..options };
     let mut cluster = Cluster::create(options).await?;
-    let directory = cluster.get_scratch_directory().join("n0");
+    let directory = cluster.get_scratch_directory().join(if shards { "" } else { "n0" });
     let backup_path = format!("{}/backup", directory.display());
     if forked {
         run_fork(&mut cluster, &backup_path).await?;
@@ -175,7 +230,11 @@ async fn main() -> Result<()> {
     let mut tar = Command::new("tar");
     // A `.tmp` file is a spare, which no node reads.
     tar.args(["--create", "--gzip", "--sort=name", "--exclude=*.tmp", "--file"]).arg(&output);
-    tar.arg("--directory").arg(&directory).args(["data", "backup"]);
+    tar.arg("--directory").arg(&directory).arg("backup");
+    match shards {
+        true => tar.args(cluster.list_nodes().iter().map(|node| format!("n{node}/data"))),
+        false => tar.arg("data"),
+    };
     tar.args((!forked).then_some("answers.json"));
     ensure!(tar.status().await?.success(), "cannot create {}", output.display());
     Ok(())

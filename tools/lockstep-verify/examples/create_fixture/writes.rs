@@ -10,12 +10,12 @@ pub struct Write {
     pub body: String,
 }
 
-fn build_json(method: Method, path: impl Into<String>, body: Value) -> Write {
+pub fn build_json(method: Method, path: impl Into<String>, body: Value) -> Write {
     let body = if body.is_null() { String::new() } else { body.to_string() };
     Write { method, path: path.into(), content_type: "application/json", body }
 }
 
-fn build_csv(method: Method, path: impl Into<String>, body: impl Into<String>) -> Write {
+pub fn build_csv(method: Method, path: impl Into<String>, body: impl Into<String>) -> Write {
     Write { method, path: path.into(), content_type: "text/csv", body: body.into() }
 }
 
