@@ -61,6 +61,8 @@ pub(super) struct OrderedWrite {
     /// For a task of an earlier release, whose `latest` is only the start of this session.
     pub timestamp: Option<TimestampMicros>,
     pub phase: Phase,
+    /// Whether its ids were read under another primary key than its predecessor would set.
+    pub has_other_primary_key: bool,
     wait: Option<Wait>,
     /// Whether its write set conflicts with each unindexed one that it was compared with.
     comparisons: RefCell<BTreeMap<Position, bool>>,
@@ -75,6 +77,7 @@ impl OrderedWrite {
             latest,
             timestamp: None,
             phase,
+            has_other_primary_key: false,
             wait: None,
             comparisons: Default::default(),
         }
@@ -260,6 +263,32 @@ impl Order {
     /// Write sets depend on such a write, so none is read behind it.
     pub fn find_index_change(&self, position: Position) -> Option<Position> {
         self.find_predecessor(position, |index| [&index.index_changes])
+    }
+
+    /// Returns the primary key that the unregistered predecessors set on an index without one, or
+    /// `None` if there are none. They all set the same key if the last one's write set is read.
+    /// Otherwise requests that write set, and fails with the write to wait for.
+    pub fn find_pending_primary_key(
+        &mut self,
+        position: Position,
+    ) -> Result<Option<String>, Position> {
+        let sets = self
+            .list_indexes(position)
+            .flat_map(|index| index.proposed.values().chain([&index.unproposed]));
+        let may_set_key = |other: &&Position| self.writes[other].footprint.scope != Scope::Settings;
+        let Some(&other) = sets.filter_map(|set| set.range(..position).rfind(may_set_key)).max()
+        else {
+            return Ok(None);
+        };
+        match &self.writes[&other].footprint.write_set {
+            WriteSetState::Read(Some(set)) if !self.writes[&position].has_other_primary_key => {
+                Ok(Some(set.primary_key().to_owned()))
+            }
+            _ => {
+                self.request_write_set(other);
+                Err(other)
+            }
+        }
     }
 
     pub fn find_proposal(&self, position: Position) -> Option<Position> {

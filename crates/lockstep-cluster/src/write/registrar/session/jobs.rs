@@ -28,6 +28,8 @@ pub(super) enum JobResult {
     Stored(StoreResult),
     Prepared(Position, Result<(), ApiError>),
     WriteSetRead(Position, WriteSetState),
+    /// The write set was read under another primary key than a pending predecessor would set.
+    OtherPrimaryKey(Position),
 }
 
 pub(super) struct Jobs<'a> {
@@ -58,6 +60,12 @@ impl Session<'_> {
         match result {
             Ok(JobResult::Stored(result)) => self.handle_store_result(result),
             Ok(JobResult::WriteSetRead(position, state)) => self.set_write_set(position, state),
+            Ok(JobResult::OtherPrimaryKey(position)) => {
+                if self.order.get_write(position).is_some() {
+                    self.order.update_write(position, |write| write.has_other_primary_key = true);
+                }
+                self.set_write_set(position, WriteSetState::Requested);
+            }
             Ok(JobResult::Prepared(position, Ok(()))) => {
                 self.get_entry(position).state = WriteState::Ready;
                 self.order.wake_write(position);
@@ -169,6 +177,16 @@ impl Session<'_> {
         // A registered task may set the primary key, and only an index change replaces it.
         let is_current = write.index_uids.iter().all(|uid| context.engine.has_primary_key(uid))
             && self.last_index_change_uid.is_none_or(|uid| !preparer.is_task_pending(uid));
+        let pending_key = match is_current || matches!(write.phase, Phase::Registered(_)) {
+            true => None,
+            false => match self.order.find_pending_primary_key(position) {
+                Ok(key) => key,
+                Err(predecessor) => {
+                    wakeup.add_write(Some(predecessor));
+                    return;
+                }
+            },
+        };
         let semaphore = self.jobs.write_set_reads.clone();
         let read = async move {
             let _permit = semaphore.acquire().await;
@@ -182,11 +200,16 @@ impl Session<'_> {
             }
         };
         let read_when_current = async move {
-            let state = match is_current || preparer.wait_for_registered_tasks().await {
-                true => WriteSetState::Read(read.await),
-                false => WriteSetState::Requested,
-            };
-            JobResult::WriteSetRead(position, state)
+            if !(is_current || preparer.wait_for_registered_tasks().await) {
+                return JobResult::WriteSetRead(position, WriteSetState::Requested);
+            }
+            let set = read.await;
+            match pending_key {
+                Some(key) if set.as_ref().is_none_or(|set| set.primary_key() != key) => {
+                    JobResult::OtherPrimaryKey(position)
+                }
+                _ => JobResult::WriteSetRead(position, WriteSetState::Read(set)),
+            }
         };
         self.jobs.start_job(read_when_current);
         self.order
