@@ -13,7 +13,7 @@ use lockstep_types::{ApiError, IndexEngine, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use crate::ClusterConfig;
-use crate::admission::WriteAdmission;
+use crate::admission::{WriteAdmission, connect_to_leader};
 use crate::background_tasks::BackgroundTasks;
 use crate::backup::BackupSource;
 use crate::cluster_version::check_peer_releases;
@@ -286,6 +286,8 @@ impl Node {
         {
             tokio::time::sleep(self.context.config.raft.heartbeat_interval / 2).await;
         }
+        let connection = connect_to_leader(&self.writer);
+        drop(tokio::time::timeout_at(deadline.min(leader_deadline), connection).await);
     }
 
     /// Returns the message of the first background task that panics. The caller must then end the

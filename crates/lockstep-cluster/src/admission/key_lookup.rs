@@ -59,6 +59,12 @@ impl KeyLookup {
     }
 }
 
+/// Opens the connection that writes use. A write that waited for its handshake could be overtaken.
+pub(crate) async fn connect_to_leader(writer: &Arc<Writer>) {
+    let (node, request) = (&writer.node, FindKeys { keys: Vec::new() });
+    drop(node.leader_calls.call_leader(writer, request, node.config.raft.election_timeout).await);
+}
+
 async fn run_lookups(writer: Arc<Writer>, mut receiver: mpsc::UnboundedReceiver<Lookup>) {
     let (node, mut lookups) = (&writer.node, Vec::new());
     while receiver.recv_many(&mut lookups, MAX_KEYS_PER_CALL).await > 0 {

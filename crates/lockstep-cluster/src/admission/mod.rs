@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::key_lookup::KeyLookup;
+pub(crate) use self::key_lookup::connect_to_leader;
 use self::limit::{Ticket, WriteLimit};
 use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Consensus;

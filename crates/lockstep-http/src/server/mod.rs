@@ -29,6 +29,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// During shutdown, how long an idle connection stays open for its next request, whose response
 /// closes it. Closing it unasked can cross a request that the client is sending.
 const IDLE_CLOSE_DELAY: Duration = Duration::from_secs(2);
+/// How long the handshakes that are in progress at shutdown have to complete.
+const HANDSHAKE_DELAY: Duration = Duration::from_millis(20);
 const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Server {
@@ -95,7 +97,13 @@ impl Server {
             }
         }
         let deadline = Instant::now() + IDLE_CLOSE_DELAY + drain_timeout;
-        // Closing the listener would reset the connections in its backlog.
+        // Closing the listener would reset the connections in its backlog, so none may follow the last
+        // `accept`. A client whose SYN is dropped repeats it, and is then refused.
+        #[cfg(target_os = "linux")]
+        if let Err(error) = drop_connection_requests(&listener) {
+            tracing::warn!(%error, "cannot stop new HTTP connections");
+        }
+        sleep(HANDSHAKE_DELAY).await;
         for stream in drain_backlog(listener)? {
             let Ok(capacity) = timeout_at(deadline, wait_for_capacity(&api, &tasks)).await else {
                 break;
@@ -110,6 +118,21 @@ impl Server {
         }
         Ok(())
     }
+}
+
+/// Makes the kernel drop every SYN segment for `listener`.
+#[cfg(target_os = "linux")]
+fn drop_connection_requests(listener: &tokio::net::TcpListener) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_B, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET};
+    use socket2::{SockFilter, SockRef};
+    const TCP_FLAGS_OFFSET: u32 = 13;
+    const SYN_FLAG: u32 = 2;
+    SockRef::from(listener).attach_filter(&[
+        SockFilter::new((BPF_LD | BPF_B | BPF_ABS) as u16, 0, 0, TCP_FLAGS_OFFSET),
+        SockFilter::new((BPF_JMP | BPF_JSET) as u16, 0, 1, SYN_FLAG),
+        SockFilter::new(BPF_RET as u16, 0, 0, 0),
+        SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+    ])
 }
 
 /// Accepts one pending connection for each item, so that the others use no file descriptor. Dropping
@@ -151,6 +174,19 @@ mod tests {
         std::thread::sleep(Duration::from_millis(200));
         assert!(listener.accept().now_or_never().is_none());
         assert_eq!(drain_backlog(listener).unwrap().count(), 1);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn shutdown_establishes_no_connection_after_the_last_accept() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let _earlier = std::net::TcpStream::connect(address).unwrap();
+        drop_connection_requests(&listener).unwrap();
+        let later = tokio::spawn(TcpStream::connect(address));
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(drain_backlog(listener).unwrap().count(), 1);
+        assert_eq!(later.await.unwrap().unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
     }
 
     #[tokio::test]
