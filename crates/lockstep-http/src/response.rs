@@ -106,6 +106,7 @@ fn classify_error(code: ErrorCode) -> (StatusCode, &'static str) {
         ErrorCode::ApiKeyAlreadyExists | ErrorCode::IndexAlreadyExists => {
             (StatusCode::CONFLICT, INVALID_REQUEST)
         }
+        ErrorCode::WriteOvertaken => (StatusCode::CONFLICT, "system"),
         ErrorCode::ChangesNotRetained => (StatusCode::GONE, INVALID_REQUEST),
         ErrorCode::PayloadTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, INVALID_REQUEST),
         ErrorCode::InvalidContentType

@@ -42,4 +42,4 @@ pub use state::{
 };
 pub use state::{FLAG_WEBHOOK_ID, Webhook, WebhookChange};
 pub use table::{DecodeError, RecordChange};
-pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId, build_closed_write_error};
+pub use write_queue::{MAX_QUEUED_WRITE_COUNT, QueuedWrite, RequestId};

@@ -51,7 +51,7 @@ pub(crate) struct WriteQueue {
     closed_id_set: BTreeSet<RequestId>,
 }
 
-pub fn build_closed_write_error() -> ApiError {
+fn build_closed_write_error() -> ApiError {
     let message = "The write was not registered: it left the write queue, because the node that \
                    received it lost contact with the leader.";
     ApiError::new(ErrorCode::NoQuorum, message)

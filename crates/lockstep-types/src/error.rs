@@ -235,6 +235,7 @@ pub enum ErrorCode {
     UnsupportedMediaType,
     WebhookNotFound,
     WriteOutcomeUnknown,
+    WriteOvertaken,
 }
 
 impl TryFrom<String> for ErrorCode {

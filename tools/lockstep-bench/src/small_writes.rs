@@ -56,8 +56,9 @@ pub async fn measure_small_writes(
             println!("  {}", Vec::from_iter(seconds).join(", "));
         }
         // A task without a response may have been applied, and is not in the model.
-        let is_model_complete = (feed.failure_counts.keys())
-            .all(|code| ["too_many_requests", "no_quorum"].contains(&code.as_str()));
+        let is_model_complete = (feed.failure_counts.keys()).all(|code| {
+            ["too_many_requests", "no_quorum", "write_overtaken"].contains(&code.as_str())
+        });
         if let Some(answer) = searches.wrong_answers.first() {
             ensure!(is_model_complete, "the answers cannot be checked after an unknown outcome");
             anyhow::bail!("{} answers were wrong: {answer}", searches.wrong_answers.len());

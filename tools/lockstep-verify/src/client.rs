@@ -91,15 +91,20 @@ impl Client {
         Ok(Response::receive(self.build_request(method, path).json(body)).await?)
     }
 
-    /// Registers a task and returns its uid. Retries with one idempotency key after 429, 5xx and
-    /// connection errors.
+    /// Registers a task and returns its uid. Retries with one idempotency key after 429, 5xx,
+    /// `write_overtaken` and connection errors.
     pub async fn submit_task(&self, method: Method, path: &str, body: &Value) -> Result<u64> {
         let key = rand::random::<u128>().to_string();
         let description = format!("{} answers {method} {path}", self.name);
         let response = wait_until(&description, async || {
             let request = self.build_request(method.clone(), path).header("Idempotency-Key", &key);
             let response = Response::receive(request.json(body)).await?;
-            ensure!(response.status != 429 && response.status < 500, "{}", response.body);
+            let is_overtaken = response.get_error_code() == "write_overtaken";
+            ensure!(
+                response.status != 429 && response.status < 500 && !is_overtaken,
+                "{}",
+                response.body
+            );
             Ok(response)
         });
         response.await?.into_success()?["taskUid"].as_u64().context("the response has no taskUid")

@@ -190,10 +190,25 @@ pub(super) fn get_poll_interval(config: &ClusterConfig) -> Duration {
     config.replica.lease_duration / 8
 }
 
+/// Refuses a write that has lost its position, because of `cause`. A retry would take a later one, and
+/// could revert the writes in between, so the error has a status that no client library retries.
+pub(super) fn build_overtaken_error(cause: &str) -> ApiError {
+    let message = format!(
+        "The write was not registered, because {cause}. A later write may have overtaken it, so \
+         retry it only if it is still current."
+    );
+    ApiError::new(ErrorCode::WriteOvertaken, message)
+}
+
 pub(super) fn build_abandoned_error() -> ApiError {
-    let message = "The write was not registered, because its client has disconnected or may have \
-                   timed out: it waited for over 2 s in a paused node or in the network.";
-    ApiError::new(ErrorCode::NoQuorum, message)
+    build_overtaken_error(
+        "its client has disconnected or may have timed out: it waited for over 2 s in a paused node \
+         or in the network",
+    )
+}
+
+pub(super) fn build_closed_write_error() -> ApiError {
+    build_overtaken_error("the node that received it lost contact with the leader")
 }
 
 pub(super) fn build_stopped_clock_error() -> ApiError {

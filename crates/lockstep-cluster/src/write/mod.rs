@@ -26,14 +26,15 @@
 //!
 //! | Event | Result |
 //! | --- | --- |
-//! | The client disconnects, or the write waits over 2 s in a paused node or in transit | Refused with `no_quorum`, unless its position is confirmed |
-//! | The submitter answers over 200 ms late (plus 1 s for each 2 MB of payload), another write waits, and the submitter has already delayed others by 1 s | Refused with `no_quorum` |
+//! | The client disconnects, or the write waits over 2 s in a paused node or in transit | Refused with `write_overtaken`, unless its position is confirmed |
+//! | The submitter answers over 200 ms late (plus 1 s for each 2 MB of payload), another write waits, and the submitter has already delayed others by 1 s | Refused with `write_overtaken` |
 //! | The submitter is silent for a lease period, or for 5 s after a leader change (0.5 s if it has restarted or been silent for 4 s) | Removed from the queue, and never registered |
 //! | The body is still being processed, and the submitter is that silent, or its disk takes over 1 s plus 1 s for each 2 MB | Later writes stop waiting. The write keeps its arrival time, and may take a new position under a new `requestId` |
 //!
 //! # Waits beyond the conflict table of docs/api.md
 //!
-//! - A write of documents waits for earlier ones whose ids are still being read.
+//! - A write of documents waits for earlier ones whose ids are still being read. Until its index has a
+//!   primary key, it also waits for those that would set another one.
 //! - Settings changes and writes of 8 MiB or more are prepared one at a time in each index. A settings
 //!   change yields once to such a write if others wait for that write.
 //! - A write's cost depends on its index. So after a swap, an index update, a settings change or a

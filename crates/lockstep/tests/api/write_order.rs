@@ -1,6 +1,7 @@
 //! Writes that wait in a paused node, and writes that follow a feed.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -66,8 +67,34 @@ async fn write_that_waited_in_a_paused_node_is_refused() -> Result<()> {
     let mut stream = send_price(&client, 1).await?;
     sleep(Duration::from_millis(2500)).await;
     cluster.resume_node(0);
-    assert_eq!(read_status(&mut stream).await?, 503);
+    assert_eq!(read_status(&mut stream).await?, 409);
     assert_eq!(read_final_price(&client).await?, 20);
+    Ok(())
+}
+
+/// The Go SDK repeats a request after 502, 503 and 504. The pauses are below and above the 2 s after which
+/// a node refuses a write by itself.
+#[tokio::test]
+async fn retry_rule_of_an_sdk_reverts_no_later_price() -> Result<()> {
+    let (mut cluster, client) = start_cluster(3, &[]).await?;
+    load_parts(&client).await?;
+    for pause_millis in [300, 2500] {
+        let leader = cluster.wait_for_leader().await?;
+        let paused = (leader + 1) % 3;
+        let [paused_client, other_client] = [paused, leader].map(|node| cluster.get_client(node));
+        cluster.pause_node(paused);
+        sleep(Duration::from_millis(100)).await;
+        let mut stream = send_price(&paused_client, 1).await?;
+        sleep(Duration::from_millis(pause_millis)).await;
+        let change = json!([{"id": 1, "price": pause_millis}]);
+        other_client.submit_task(Method::PUT, DOCUMENTS_PATH, &change).await?;
+        cluster.resume_node(paused);
+        while (502..=504).contains(&read_status(&mut stream).await?) {
+            sleep(Duration::from_secs(1)).await;
+            stream = send_price(&paused_client, 1).await?;
+        }
+        assert_eq!(read_final_price(&other_client).await?, pause_millis);
+    }
     Ok(())
 }
 
@@ -110,6 +137,48 @@ async fn price_change_behind_a_listed_feed_outlasts_it() -> Result<()> {
         (&json!(change_uid - 1), &json!("feed"))
     );
     assert_eq!(read_final_price(&client).await?, 999);
+    Ok(())
+}
+
+/// Without `primaryKey`, the later writes would infer `supplier_id`, in which they differ.
+#[tokio::test]
+async fn price_change_outlasts_a_feed_that_waits_for_the_primary_key() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let answer_count = AtomicUsize::new(0);
+    let send_feed = async |query: &str, prefix: &str, row_count: u32| {
+        let rows: String =
+            (0..row_count).map(|id| format!("{prefix}{id},7,part {id},5\n")).collect();
+        let body = format!("sku,supplier_id,name,price:number\n{rows}");
+        let response =
+            post_bytes(&client, &format!("{DOCUMENTS_PATH}{query}"), "text/csv", body).await;
+        answer_count.fetch_add(1, Ordering::Relaxed);
+        response?.into_success()
+    };
+    let wait_for_feeds = async |expected: usize| {
+        wait_until("the feeds are listed or answered", async || {
+            let answered = answer_count.load(Ordering::Relaxed);
+            let queue = client.get_json("/cluster").await?["writeQueue"].take();
+            ensure!(answered + queue.as_array().map_or(0, Vec::len) >= expected, "{queue}");
+            Ok(())
+        })
+        .await
+    };
+    let send_second_feed = async {
+        wait_for_feeds(1).await?;
+        send_feed("", "B", 50_000).await
+    };
+    let change_price = async {
+        wait_for_feeds(2).await?;
+        let change = json!([{"sku": "B1", "supplier_id": 9, "price": 999}]);
+        client.run_task(Method::PUT, DOCUMENTS_PATH, &change).await
+    };
+    let (_, feed, change_uid) = tokio::try_join!(
+        send_feed("?primaryKey=sku", "A", 300_000),
+        send_second_feed,
+        change_price
+    )?;
+    assert_eq!(feed["taskUid"], change_uid - 1);
+    assert_eq!(client.get_json("/indexes/parts/documents/B1").await?["price"], 999);
     Ok(())
 }
 
@@ -256,7 +325,7 @@ async fn check_write_before_pipelined_request(is_chunked: bool) -> Result<()> {
     stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await?;
     sleep(Duration::from_millis(100)).await;
     cluster.resume_node(follower);
-    assert_eq!(read_status(&mut stream).await?, 503, "the earlier write was not refused");
+    assert_eq!(read_status(&mut stream).await?, 409, "the earlier write was not refused");
     assert_eq!(read_final_price(&client).await?, 2);
     Ok(())
 }

@@ -77,17 +77,27 @@ fn list_indexes(write: &Write) -> [usize; 2] {
     }
 }
 
-/// Whether `attempt` was refused for the task of another write to one of its indexes, which was sent
-/// before that refusal, and answered after `attempt` was sent.
+/// `None` if the write conflicts with every other one on its indexes.
+fn get_ids(write: &Write) -> Option<&[u32]> {
+    match &write.operation {
+        Operation::Replace { ids }
+        | Operation::UpdatePrices { ids }
+        | Operation::UpdateThroughArray { ids }
+        | Operation::Delete { ids } => Some(ids),
+        _ => None,
+    }
+}
+
+/// Whether `attempt` was refused for the task of a conflicting write that was sent after it, and before
+/// that refusal.
 fn is_overtaken(history: &History, write: &Write, attempt: &Exchange<Acknowledgement>) -> bool {
-    let Err(Failure::Status { message, .. }) = &attempt.result else { return false };
+    let Err(Failure::Status { status: 409, message, .. }) = &attempt.result else { return false };
     let Ok(task_uid) = parse_number_after(message, "because task ") else { return false };
-    let is_cause = |other: &Write| {
-        other.get_acknowledgement().is_some_and(|(received_at, acknowledgement)| {
-            acknowledgement.task_uid == task_uid && received_at > attempt.sent_at
-        }) && other.id != write.id
-            && other.attempts[0].sent_at < attempt.received_at
+    history.writes.iter().any(|other| {
+        other.get_acknowledgement().is_some_and(|(_, it)| it.task_uid == task_uid)
+            && (attempt.sent_at + 1..attempt.received_at).contains(&other.attempts[0].sent_at)
             && list_indexes(other).iter().any(|index| list_indexes(write).contains(index))
-    };
-    message.contains("may have arrived later") && history.writes.iter().any(is_cause)
+            && (get_ids(write).zip(get_ids(other)))
+                .is_none_or(|(left, right)| left.iter().any(|id| right.contains(id)))
+    })
 }

@@ -261,6 +261,7 @@ impl Checker {
                     || matches!(
                         error.code,
                         ErrorCode::NoQuorum
+                            | ErrorCode::WriteOvertaken
                             | ErrorCode::TooManyRequests
                             | ErrorCode::NoSpaceLeftOnDevice
                             | ErrorCode::MalformedPayload

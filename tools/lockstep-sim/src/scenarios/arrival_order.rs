@@ -130,7 +130,7 @@ fn write_of_a_node_without_a_leader_does_not_revert_a_later_one() {
         assert_eq!(simulation.wait_for_uid(&later), Ok(1));
         simulation.router.lock().blocked_links.clear();
         assert!(first.get().is_none(), "the first write has not waited for the leader");
-        assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::WriteOvertaken));
         simulation.assert_task_count_stays(2);
     });
 }
@@ -158,7 +158,7 @@ fn invalid_feed_frees_its_position_at_once() {
 #[test]
 fn delayed_write_is_refused_only_if_it_would_revert_a_later_one() {
     run_scenario(|simulation, leader, followers| {
-        for (document_id, expected) in [(1, Err(ErrorCode::NoQuorum)), (2, Ok(3))] {
+        for (document_id, expected) in [(1, Err(ErrorCode::WriteOvertaken)), (2, Ok(3))] {
             let delay = Duration::from_millis(600);
             simulation.router.lock().link_delays.insert((followers[0], leader), delay);
             let delayed = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
@@ -176,7 +176,8 @@ fn new_write_is_refused_if_its_client_disconnects_during_a_short_transit() {
     run_scenario(|simulation, leader, followers| {
         let delay = Duration::from_millis(60);
         simulation.router.lock().link_delays.insert((followers[0], leader), delay);
-        for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
+        for (is_disconnected, expected) in [(true, Err(ErrorCode::WriteOvertaken)), (false, Ok(1))]
+        {
             let request = create_request();
             let flag = request.client.is_disconnected.clone();
             let write = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
@@ -273,7 +274,7 @@ fn slow_clock_of_the_previous_leader_hides_no_later_write() {
         request.client.request_age = simulation.now - arrived_at;
         assert_eq!(
             simulation.run_request(followers[0], request, SMALL_BYTES),
-            Err(ErrorCode::NoQuorum)
+            Err(ErrorCode::WriteOvertaken)
         );
     });
 }
@@ -362,7 +363,7 @@ fn write_on_an_asymmetric_link_does_not_revert_a_later_one() {
             simulation.run_for_millis(60);
             let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
             assert_eq!(simulation.wait_for_uid(&later), Ok(uid));
-            assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::NoQuorum));
+            assert_eq!(simulation.wait_for_uid(&first), Err(ErrorCode::WriteOvertaken));
         }
     });
 }
@@ -460,7 +461,7 @@ fn queued_write_does_not_revert_a_later_one_after_the_leader_restarts() {
         simulation.wait_until(|simulation| simulation.find_leader().is_some());
         simulation.run_for_millis(3000);
         simulation.router.lock().link_delays.clear();
-        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::WriteOvertaken));
     });
 }
 

@@ -125,7 +125,7 @@ impl Simulation {
         assert_eq!(results.iter().flatten().next(), Some(&first_uid), "{results:?}");
         for (offset, (index, _)) in writes.iter().enumerate() {
             let Err(error) = results[offset] else { continue };
-            assert_eq!(error, ErrorCode::NoQuorum);
+            assert_eq!(error, ErrorCode::WriteOvertaken);
             let is_cause = |other: usize| {
                 results[other].is_ok() && (other > offset || writes[other].0 != *index)
             };

@@ -49,7 +49,7 @@ fn assert_only_earlier_write_is_refused(
     later_arrival: Duration,
 ) {
     for (arrived_at, expected) in
-        [(earlier_arrival, Err(ErrorCode::NoQuorum)), (later_arrival, Ok(2))]
+        [(earlier_arrival, Err(ErrorCode::WriteOvertaken)), (later_arrival, Ok(2))]
     {
         let mut request = create_request();
         request.client.request_age = simulation.now - arrived_at;
@@ -147,7 +147,10 @@ fn assert_order_across_backward_step(
     simulation.change_leader(leader, new_leader);
     let mut request = create_request();
     request.client.request_age = simulation.now - earlier_arrival;
-    assert_eq!(simulation.run_request(submitter, request, SMALL_BYTES), Err(ErrorCode::NoQuorum));
+    assert_eq!(
+        simulation.run_request(submitter, request, SMALL_BYTES),
+        Err(ErrorCode::WriteOvertaken)
+    );
 }
 
 /// The step begins and ends between two samples of the log time.

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_types::ErrorCode;
-
 use super::client_operations::{SMALL_BYTES, create_request};
 use super::{HOST_COUNT, list_links, run_cluster, run_scenario};
 use crate::host::{NORMAL_JOB_MILLIS, STEP_DURATION};
@@ -252,9 +250,39 @@ fn handover_between_regions_refuses_no_conflicting_write() {
             simulation.run_steps(Duration::from_millis(40), |it| conditions.apply_to_step(it));
         }
         for response in &responses {
-            let is_refused = simulation.wait_for_uid(response) == Err(ErrorCode::NoQuorum);
-            assert!(!is_refused, "the handover refused a write");
+            assert!(simulation.wait_for_uid(response).is_ok(), "the handover refused a write");
         }
+    });
+}
+
+/// Every node is stopped while it leads. All nodes that serve get writes of one document.
+#[test]
+fn rolling_restart_refuses_no_conflicting_write() {
+    run_scenario(|simulation, _, _| {
+        let mut responses = Vec::new();
+        let mut send_writes = |simulation: &mut Simulation, absent: Option<usize>, count: usize| {
+            let hosts = (0..HOST_COUNT).filter(|index| Some(*index) != absent);
+            for index in hosts.cycle().take(count) {
+                responses.push(simulation.send_request(index, create_request(), 1, SMALL_BYTES));
+                simulation.run_for_millis(20);
+            }
+        };
+        for index in 0..HOST_COUNT {
+            let leader = simulation.find_leader().expect("the writes have a leader");
+            if leader != index {
+                simulation.change_leader(leader, index);
+            }
+            send_writes(simulation, Some(index), 20);
+            simulation.hosts[index].request_shutdown();
+            while simulation.hosts[index].process.is_some() {
+                send_writes(simulation, Some(index), HOST_COUNT - 1);
+            }
+            simulation.start_hosts(&[index]);
+            simulation.call_node(index, |node| async move { node.wait_for_startup().await });
+            send_writes(simulation, None, 100);
+        }
+        let results = Vec::from_iter(responses.iter().map(|it| simulation.wait_for_uid(it).err()));
+        assert_eq!(Vec::from_iter(results.into_iter().flatten()), []);
     });
 }
 

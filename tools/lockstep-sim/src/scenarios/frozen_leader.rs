@@ -99,6 +99,6 @@ fn freeze_of_the_leader_lets_no_abandoned_write_revert_a_later_one() {
         is_disconnected.store(true, Ordering::Relaxed);
         let later = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
         let results = [earlier, later].map(|write| simulation.wait_for_uid(&write));
-        assert_eq!(results, [Err(ErrorCode::NoQuorum), Ok(1)]);
+        assert_eq!(results, [Err(ErrorCode::WriteOvertaken), Ok(1)]);
     });
 }

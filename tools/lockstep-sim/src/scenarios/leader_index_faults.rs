@@ -54,7 +54,7 @@ fn assert_writes_continue(simulation: &mut Simulation, writer: usize) {
     let mut total_duration = time_registration(simulation, &[settings]);
 
     // Only the ids show that the first of two delayed writes reverts no later one.
-    for (document_id, expected_error) in [(1, None), (2, Some(ErrorCode::NoQuorum))] {
+    for (document_id, expected_error) in [(1, None), (2, Some(ErrorCode::WriteOvertaken))] {
         simulation.run_for_millis(1000);
         let arrived_at = simulation.now;
         simulation.run_for_millis(300);

@@ -66,7 +66,7 @@ fn assert_new_leader_refuses_an_inverted_write<const IS_TRUNCATED: bool>() {
         }
         simulation.change_leader(leader, followers[1]);
         drop(held);
-        assert_eq!(simulation.wait_for_uid(&earlier), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&earlier), Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -133,7 +133,7 @@ fn delayed_write_follows_a_later_one_only_after_an_operator_has_failed_it() {
             result.map(|task| task.uid).map_err(|error| error.code)
         };
         assert_eq!(run_write(simulation, later), Ok(1));
-        assert_eq!(run_write(simulation, first), Err(ErrorCode::NoQuorum));
+        assert_eq!(run_write(simulation, first), Err(ErrorCode::WriteOvertaken));
         simulation.call_node(leader, async |node| node.fail_task(1).await).unwrap();
         assert_eq!(run_write(simulation, second), Ok(2));
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::client_operations::create_request;
-use super::{list_links, run_scenario};
+use super::{HOST_COUNT, list_links, run_configured_cluster, run_scenario};
 
 #[test]
 fn download_from_a_paused_holder_continues_with_another() {
@@ -27,4 +27,25 @@ fn download_from_a_paused_holder_continues_with_another() {
         let delay = simulation.wait_until(|it| it.count_published_tasks(replica) == 2);
         assert!(delay < Duration::from_secs(15), "{delay:?}");
     });
+}
+
+#[test]
+fn follower_past_the_byte_budget_restores_from_a_snapshot() {
+    run_configured_cluster(
+        HOST_COUNT,
+        |config| config.replica.retention_budget_bytes = Some(100_000),
+        |simulation, leader, followers| {
+            simulation.start_workload();
+            simulation.stop_hosts(&followers[..1]);
+            for _ in 0..12 {
+                let writes = [(); 8].map(|()| simulation.send_catalog_write(leader, 10_000));
+                simulation.wait_until(|_| writes.iter().all(|write| write.get().is_some()));
+            }
+            simulation.run_for_millis(3000);
+            simulation.start_hosts(&followers[..1]);
+            simulation.wait_until_fresh(&followers[..1]);
+            assert!(simulation.get_counters(followers[0]).installed_snapshot_count >= 1);
+            simulation.verify_workload();
+        },
+    );
 }

@@ -73,7 +73,7 @@ fn feed_on_a_slow_clock_reverts_no_write_after_its_reservation_was_closed() {
         let change = simulation.send_request(leader, create_request(), 1, SMALL_BYTES);
         assert_eq!(simulation.wait_for_uid(&change), Ok(1));
         simulation.router.lock().blocked_links.clear();
-        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&feed), Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -91,7 +91,7 @@ fn corrected_clock_of_the_previous_leader_hides_no_later_write() {
         let mut request = create_request();
         request.client.request_age = simulation.now - arrived_at;
         let result = simulation.run_request(followers[0], request, SMALL_BYTES);
-        assert_eq!(result, Err(ErrorCode::NoQuorum));
+        assert_eq!(result, Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -129,7 +129,8 @@ fn no_write_passes_one_whose_append_was_rejected() {
             writes.iter().all(|(_, write)| write.get().is_some())
         });
         let results = writes.iter().map(|(_, write)| simulation.wait_for_uid(write));
-        let uids = Vec::from_iter(results.filter(|result| *result != Err(ErrorCode::NoQuorum)));
+        let uids =
+            Vec::from_iter(results.filter(|result| *result != Err(ErrorCode::WriteOvertaken)));
         assert_eq!(uids, Vec::from_iter((1..=uids.len().max(59) as u64).map(Ok)));
         assert_eq!(simulation.get_node(leader).consensus().get_view().term, term);
     });
@@ -139,7 +140,7 @@ fn no_write_passes_one_whose_append_was_rejected() {
 fn delayed_write_does_not_follow_a_later_change_of_the_version_attribute() {
     run_cluster(3, |simulation, leader, followers| {
         for (changes_version_attribute, expected) in
-            [(false, Ok(2)), (true, Err(ErrorCode::NoQuorum))]
+            [(false, Ok(2)), (true, Err(ErrorCode::WriteOvertaken))]
         {
             simulation.run_for_millis(1000);
             let arrived_at = simulation.now;
@@ -183,7 +184,7 @@ fn assert_write_does_not_follow_later_settings(
     });
     let settings = simulation.submit_stream(leader, request, Box::pin(body));
     let uids = [write, settings].map(|write| simulation.wait_for_uid(&write));
-    assert!(matches!(uids, [Ok(1), Ok(2)] | [Err(ErrorCode::NoQuorum), Ok(1)]), "{uids:?}");
+    assert!(matches!(uids, [Ok(1), Ok(2)] | [Err(ErrorCode::WriteOvertaken), Ok(1)]), "{uids:?}");
 }
 
 #[test]
@@ -268,7 +269,7 @@ fn abandoned_write_leaves_the_queue_before_its_node_has_learned_of_the_listing()
         });
         let write = simulation.submit_stream(followers[0], request, Box::pin(body));
         simulation.wait_for_queue_length(leader, 1);
-        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::WriteOvertaken));
         assert!(simulation.wait_for_queue_length(leader, 0) < WRITE_DURATION);
     });
 }
@@ -306,7 +307,7 @@ fn drift_that_begins_during_a_partition_hides_no_later_write() {
             let delay = Duration::from_millis(150);
             simulation.router.lock().link_delays.insert((follower, leader), delay);
             let result = simulation.run_request(follower, request, SMALL_BYTES);
-            assert_eq!(result, Err(ErrorCode::NoQuorum));
+            assert_eq!(result, Err(ErrorCode::WriteOvertaken));
             simulation.router.lock().link_delays.clear();
         }
     });
@@ -326,7 +327,7 @@ fn drift_before_the_first_clock_sample_hides_no_later_write() {
         let mut request = create_request();
         request.client.request_age = (simulation.now - arrived_at).mul_f64(1.0 - CLOCK_DRIFT);
         let result = simulation.run_request(followers[0], request, SMALL_BYTES);
-        assert_eq!(result, Err(ErrorCode::NoQuorum));
+        assert_eq!(result, Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -355,7 +356,7 @@ fn write_from_before_the_boot_of_its_leader_reverts_no_later_write() {
         let mut request = create_request();
         request.client.request_age = simulation.now - arrived_at;
         let result = simulation.run_request(followers[0], request, SMALL_BYTES);
-        assert_eq!(result, Err(ErrorCode::NoQuorum));
+        assert_eq!(result, Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -408,6 +409,6 @@ fn pipelined_request_does_not_postdate_a_write_across_two_stalls() {
         request.client.connection = Some(Arc::new(PipelinedConnection));
         let earlier = simulation.send_request(followers[0], request, 1, SMALL_BYTES);
         let uids = [earlier, later].map(|write| simulation.wait_for_uid(&write));
-        assert_eq!(uids, [Err(ErrorCode::NoQuorum), Ok(1)]);
+        assert_eq!(uids, [Err(ErrorCode::WriteOvertaken), Ok(1)]);
     });
 }

@@ -40,7 +40,7 @@ fn delayed_write_in_the_queue_is_compared_with_a_later_task_after_checkpoints() 
         for (document_id, new_leader, expected) in [
             (2, None, None),
             (2, Some(followers[2]), None),
-            (1, Some(followers[3]), Some(ErrorCode::NoQuorum)),
+            (1, Some(followers[3]), Some(ErrorCode::WriteOvertaken)),
         ] {
             simulation.run_for_millis(1000);
             let arrived_at = simulation.now;
@@ -109,7 +109,7 @@ fn new_leader_refuses_a_write_that_is_queued_behind_later_ones() {
         simulation.run_for_millis(12_000);
         simulation.change_leader(leader, followers[2]);
         let results = [feed, earlier].map(|write| simulation.wait_for_uid(&write));
-        assert_eq!(results, [Ok(1), Err(ErrorCode::NoQuorum)]);
+        assert_eq!(results, [Ok(1), Err(ErrorCode::WriteOvertaken)]);
         assert!(later_writes.iter().all(|write| simulation.wait_for_uid(write).is_ok()));
         let retry = simulation.send_request(followers[1], create_request(), 1, SMALL_BYTES);
         assert_eq!(simulation.wait_for_uid(&retry), Ok(72));

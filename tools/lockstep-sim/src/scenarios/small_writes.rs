@@ -161,7 +161,7 @@ fn overtaken_write_is_refused_only_if_the_kernel_bounds_allow_an_inversion() {
     run_scenario(|simulation, _, followers| {
         assert!(run_overtaken_write(simulation, followers[0], 0..8, 14..22).is_ok());
         let result = run_overtaken_write(simulation, followers[0], 0..8, 18..26);
-        assert_eq!(result, Err(ErrorCode::NoQuorum));
+        assert_eq!(result, Err(ErrorCode::WriteOvertaken));
     });
 }
 
@@ -170,7 +170,7 @@ fn overtaken_write_is_refused_only_if_the_kernel_bounds_allow_an_inversion() {
 fn write_that_is_overtaken_by_up_to_24_ms_of_the_local_clock_is_refused() {
     run_scenario(|simulation, _, followers| {
         let result = run_overtaken_write(simulation, followers[0], 0..8, 16..24);
-        assert_eq!(result, Err(ErrorCode::NoQuorum));
+        assert_eq!(result, Err(ErrorCode::WriteOvertaken));
     });
 }
 

@@ -62,7 +62,7 @@ fn write_of_a_silent_submitter_is_closed_for_good() {
         assert!(simulation.wait_for_queue_length(leader, 0) < LEASE_DURATION + 2 * WRITE_DURATION);
         assert_eq!(simulation.wait_for_uid(&write), Ok(1));
         let task = simulation.call_node(followers[0], |_| held.register_task());
-        assert_eq!(task.map_err(|error| error.code), Err(ErrorCode::NoQuorum));
+        assert_eq!(task.map_err(|error| error.code), Err(ErrorCode::WriteOvertaken));
         simulation.assert_task_count_stays(2);
     });
 }
@@ -116,13 +116,13 @@ fn write_is_refused_after_a_long_pause_or_a_disconnection() {
             simulation.run_request(followers[0], request, SMALL_BYTES)
         };
         assert_eq!(send_after_pause(1500, 2000), Ok(1));
-        assert_eq!(send_after_pause(2500, 2000), Err(ErrorCode::NoQuorum));
+        assert_eq!(send_after_pause(2500, 2000), Err(ErrorCode::WriteOvertaken));
         assert_eq!(send_after_pause(2500, 0), Ok(2));
         let request = create_request();
         request.client.is_disconnected.store(true, Ordering::Relaxed);
         assert_eq!(
             simulation.run_request(followers[1], request, SMALL_BYTES),
-            Err(ErrorCode::NoQuorum)
+            Err(ErrorCode::WriteOvertaken)
         );
         simulation.assert_task_count_stays(3);
     });
@@ -135,7 +135,7 @@ fn write_that_reaches_the_leader_late_is_refused() {
         let write = simulation.send_request(followers[0], create_request(), 1, SMALL_BYTES);
         simulation.run_steps(WRITE_DURATION, |_| {});
         simulation.router.lock().link_delays.clear();
-        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::WriteOvertaken));
         simulation.assert_task_count_stays(1);
     });
 }
@@ -301,14 +301,14 @@ fn late_write_of_a_disconnected_client_is_refused_by_the_next_leader() {
         // The write is then queued, and the attempt that withdraws it is in transit.
         simulation.run_steps(WRITE_DURATION, |_| {});
         simulation.crash_host(leader);
-        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::NoQuorum));
+        assert_eq!(simulation.wait_for_uid(&write), Err(ErrorCode::WriteOvertaken));
     });
 }
 
 #[test]
 fn write_is_refused_if_its_client_disconnects_while_the_network_holds_it() {
     run_scenario(|simulation, leader, followers| {
-        let refused = Err(ErrorCode::NoQuorum);
+        let refused = Err(ErrorCode::WriteOvertaken);
         for (delay_ms, is_disconnected, expected) in
             [(400, true, refused), (400, false, Ok(1)), (1000, true, refused), (1000, false, Ok(2))]
         {
@@ -334,7 +334,8 @@ fn old_write_is_refused_if_its_client_disconnects_during_a_short_transit() {
         simulation.run_for_millis(500);
         let delay = Duration::from_millis(60);
         simulation.router.lock().link_delays.insert((followers[0], leader), delay);
-        for (is_disconnected, expected) in [(true, Err(ErrorCode::NoQuorum)), (false, Ok(1))] {
+        for (is_disconnected, expected) in [(true, Err(ErrorCode::WriteOvertaken)), (false, Ok(1))]
+        {
             let mut request = create_request();
             request.client.request_age = Duration::from_millis(500);
             let flag = request.client.is_disconnected.clone();

@@ -8,6 +8,7 @@ use crate::history::{
 };
 
 const WRITE_ERRORS: &[(u16, &str)] = &[
+    (409, "write_overtaken"),
     (429, "too_many_requests"),
     (500, "write_outcome_unknown"),
     (503, "no_quorum"),

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_tasks::{Command, PayloadStatus, RequestId, TaskState};
-use lockstep_types::{PayloadId, TimestampMicros};
+use lockstep_types::{ErrorCode, PayloadId, TimestampMicros};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -30,6 +30,9 @@ use crate::leader_call::AttemptError;
 use crate::replica::{ReplicaContext, ReplicaState, count_tasks};
 use crate::retention::RetentionPlanner;
 use crate::{ClusterConfig, ReplicaComponents};
+
+/// A submitter of an earlier cluster version cannot decode `write_overtaken`.
+const OVERTAKEN_CODE_VERSION: u32 = 5;
 
 /// The payload ids that this process has issued. A restarted process never resumes its term.
 #[derive(Default)]
@@ -154,11 +157,16 @@ impl Registrar {
                 return Ok(WriteStatus::Queued);
             }
         };
-        let (error, is_logged) = match outcome {
+        let (mut error, is_logged) = match outcome {
             Ok(WriteStatus::Rejected(error)) => (error, true),
             Err(AttemptError::Refused(error)) => (error, false),
             outcome => return outcome,
         };
+        if error.code == ErrorCode::WriteOvertaken
+            && consensus.read_state(TaskState::cluster_version) < OVERTAKEN_CODE_VERSION
+        {
+            error.code = ErrorCode::NoQuorum;
+        }
         let Some(submission) = keyed_submission else { return Ok(WriteStatus::Rejected(error)) };
         if !is_logged {
             // A deposed leader may lack the task of an earlier request with the client's key.

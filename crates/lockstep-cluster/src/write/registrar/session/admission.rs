@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_tasks::{
-    ArrivalBound, LeaderTime, QueuedWrite, ReplayTask, RequestId, build_closed_write_error,
-};
+use lockstep_tasks::{ArrivalBound, LeaderTime, QueuedWrite, ReplayTask, RequestId};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Session;
 use crate::leader_call::AttemptError;
-use crate::write::messages::{Intent, Submission, WriteStatus, build_abandoned_error};
+use crate::write::messages::{
+    Intent, Submission, WriteStatus, build_abandoned_error, build_closed_write_error,
+};
 use crate::write::pause::MAX_PAUSE;
 use crate::write::registrar::conflicts::Scope;
 use crate::write::registrar::entry::{Confirmation, Doubt, Entry, Listing, Outcome, WriteState};
@@ -276,7 +276,8 @@ impl Session<'_> {
             return Some(outcome);
         }
         if submission.is_queued || submission.intent == Intent::Abandon {
-            let outcome = Ok(WriteStatus::Rejected(build_closed_write_error()));
+            let error = self.convert_refusal(submission, build_closed_write_error());
+            let outcome = Err(AttemptError::Refused(error));
             // An earlier attempt may still be on its way, and must not get a position.
             self.outcomes.insert_outcome(id, outcome.clone());
             return Some(outcome);

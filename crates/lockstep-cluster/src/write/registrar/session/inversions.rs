@@ -7,14 +7,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_tasks::{ArrivalBound, LeaderTime, ReplayTask, TaskOperation, TaskState};
-use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
+use lockstep_types::{ApiError, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use super::Session;
 use crate::write::arrival::{
     ArrivalClaim, MAX_CONCURRENT_INTERVAL, compute_concurrency_end, may_be_later,
 };
-use crate::write::messages::build_stopped_clock_error;
+use crate::write::messages::{build_overtaken_error, build_stopped_clock_error};
 use crate::write::registrar::conflicts::{Conflict, Scope};
 use crate::write::registrar::entry::Doubt;
 use crate::write::registrar::order::{OrderedWrite, Phase, Position};
@@ -169,11 +169,9 @@ impl Session<'_> {
             });
             if has_effect {
                 tracing::debug!(uid, ?latest, ?earliest, "a write may be older than a task");
-                let message = format!(
-                    "The write was not registered, because task {uid} changes the same documents or \
-                     index, and may have arrived later. Retry the write if it is still current."
-                );
-                return Err(ApiError::new(ErrorCode::NoQuorum, message));
+                return Err(build_overtaken_error(&format!(
+                    "task {uid} changes the same documents or index, and may have arrived later"
+                )));
             }
             self.order.remove_write(member);
         }
@@ -244,7 +242,7 @@ fn build_registered_write(task: &ReplayTask, unknown_time: ArrivalBound) -> Opti
 }
 
 fn build_unknown_order_error() -> ApiError {
-    let message = "The write was not registered, because it was delayed for so long that the leader \
-                   cannot compare it with all later tasks. Retry the write if it is still current.";
-    ApiError::new(ErrorCode::NoQuorum, message)
+    build_overtaken_error(
+        "it was delayed for so long that the leader cannot compare it with all tasks",
+    )
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use lockstep_tasks::{
     Command, MAX_QUEUED_WRITE_COUNT, QueuedWrite, RegisterTask, TaskState, TaskType,
-    UpdateRetention, build_closed_write_error,
+    UpdateRetention,
 };
 use lockstep_types::{ApiError, ErrorCode, TaskUid, TimestampMicros};
 use tokio::time::Instant;
 
 use super::{Proposal, Session};
-use crate::write::messages::{WriteStatus, build_abandoned_error};
+use crate::write::messages::{WriteStatus, build_abandoned_error, build_closed_write_error};
 use crate::write::registrar::apply_window::MAX_WINDOW_DELAY;
 use crate::write::registrar::conflicts::WriteSetState;
 use crate::write::registrar::entry::{Confirmation, Doubt, Listing, WriteState};

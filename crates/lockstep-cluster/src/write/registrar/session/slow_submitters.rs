@@ -7,12 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::ApiError;
 use tokio::time::Instant;
 
 use super::Session;
 use super::schedule::Wakeup;
-use crate::write::messages::{compute_max_store_duration, get_poll_interval};
+use crate::write::messages::{
+    build_overtaken_error, compute_max_store_duration, get_poll_interval,
+};
 use crate::write::registrar::entry::{Confirmation, Entry, WriteState};
 use crate::write::registrar::order::Position;
 
@@ -62,9 +64,9 @@ impl Session<'_> {
         // A longer time between two passes is a pause of the leader, or a time without a delay.
         delay.total += (now - delay.last_delayed_at).min(config.raft.heartbeat_interval);
         delay.last_delayed_at = now;
-        let message = "The write was not registered, because the node that received it responds slowly \
-                       to the leader, and other writes were waiting for it. Retry on another node.";
-        if is_slow { Err(ApiError::new(ErrorCode::NoQuorum, message)) } else { Ok(()) }
+        let cause = "the node that received it responds slowly to the leader, and a conflicting write \
+                     was waiting for it";
+        if is_slow { Err(build_overtaken_error(cause)) } else { Ok(()) }
     }
 }
 
