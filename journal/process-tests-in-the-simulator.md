@@ -32,11 +32,19 @@ real connections, and `deleted_parts` still pauses a process with open sockets.
 | Tests | Reason |
 | --- | --- |
 | The five of `trust_old_image` | Their ports timed out, because the binary restarts a forked node, and the simulator runs only the node |
-| `retention`, `rejoining` and `interrupted_uploads` | Their ports were stopped after 29-39 s of CPU time. With thousands of tasks that is the checker, which lists every task at each log index. The port of the byte budget failed the order check in seed 1, for an unknown reason |
+| `retention`, `rejoining` and `interrupted_uploads` | Their ports were stopped after 29-39 s of CPU time. With thousands of tasks that is the checker, which lists every task at each log index. |
 
 The other tests that were read need a process: for a command or a flag (`membership`, the backups of `forked_history`),
 for the real engine's files (the other transfers, full disks, flipped bits, merges), for `SIGSTOP` with open sockets (a
 paused replica or leader), or for a saturated link, which the simulator does not model (replay slower than the stream).
+
+## The port that failed the order check
+
+The first port of the byte budget failed the write order check in seed 1, and was dropped without a cause. Its code is lost, so it was
+written again: `follower_past_the_byte_budget_restores_from_a_snapshot`. It passes. With the later fix 2a534545 of the scenarios' client
+reverted, it fails that check in seed 0. That client recorded no arrival, so the workload's repeat of a finished write counted as its
+first arrival. The failure needs the stream and the workload to share an index: two ports with separate indexes passed either way.
+That the lost port failed for the same reason is an inference.
 
 ## Wrong guesses
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use super::background_load::create_body;
 use super::client_operations::create_request;
 use super::{HOST_COUNT, list_links, run_configured_cluster, run_scenario};
+use crate::model_data::VALID_INDEX;
 
 #[test]
 fn download_from_a_paused_holder_continues_with_another() {
@@ -37,8 +39,11 @@ fn follower_past_the_byte_budget_restores_from_a_snapshot() {
         |simulation, leader, followers| {
             simulation.start_workload();
             simulation.stop_hosts(&followers[..1]);
-            for _ in 0..12 {
-                let writes = [(); 8].map(|()| simulation.send_catalog_write(leader, 10_000));
+            for _ in 0..40 {
+                let writes = Vec::from_iter((0..32).map(|id| {
+                    let write_id = simulation.add_keyed_write(VALID_INDEX, create_body(id, 1000));
+                    simulation.send_attempt(leader, write_id)
+                }));
                 simulation.wait_until(|_| writes.iter().all(|write| write.get().is_some()));
             }
             simulation.run_for_millis(3000);
