@@ -29,7 +29,7 @@ uploads through a load balancer with TLS behave as before.
   and another takes it after seeing it unchanged for 15 s. The cost is that wait after a crash.
 - **Verification.** A directory's files are hashed again for each generation, which repairs a corrupt one. In a bucket that would
   download the whole backup daily, so the name and the size suffice. An object that is damaged in the bucket stays so until it
-  is deleted, and only a restore notices.
+  is deleted, and only a restore notices. That was [a bug](bugs/s3-backup-reuses-damaged-object.md), and reused objects are now read.
 - **Requests cost money.** `--follow` reads the newest generation and the owner twice a second, which would be
   about 860,000 requests a day (counted from the code). The writer holds the lock, so it caches records and listings.
 - **Resumption.** `object_store` cannot list the parts of an upload, so `uploads/<hash>` records them with their hashes. The next

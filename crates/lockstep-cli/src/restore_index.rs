@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lockstep_cluster::ClusterStatus;
 use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline, is_task_in_history};
-use lockstep_index::{Engine, EngineOptions, Version};
+use lockstep_index::{Engine, EngineOptions, IndexView, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
-use lockstep_tasks::TaskState;
-use lockstep_types::{BatchUid, EngineError, TaskUid, WorkContext};
+use lockstep_tasks::{FIRST_SHARD, TaskState};
+use lockstep_types::{BatchUid, Placement, TaskUid, WorkContext};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -171,11 +171,7 @@ impl IndexRestore<'_> {
                 engine.extract_whole_index(index_uid),
                 "`{index_uid}` was changing shards during the backup; take a new one"
             );
-            let run_merges = || match engine.run_pending_merges(|| ()) {
-                // A merge that lacks disk space or memory only makes the replay slower.
-                Err(EngineError::Io(_)) => Ok(()),
-                result => result,
-            };
+            let run_merges = || engine.compact_offline_copy();
             anyhow::Ok(timeline.replay_index(selection, Some(&engine), run_merges)?)
         })?;
         drop(lock);
@@ -199,7 +195,8 @@ impl IndexRestore<'_> {
             LaterTasks::new(self.client, &engine, scratch.path(), continuation)
         });
         let upload_bytes = MAX_UPLOAD_BYTES.min(max_pinned_bytes);
-        self.upload_index(&version, upload_bytes, later_tasks.as_mut()).await?;
+        self.upload_index(&version, timeline.get_placement(), upload_bytes, later_tasks.as_mut())
+            .await?;
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
         let swap_task_uid = match &mut later_tasks {
@@ -329,10 +326,42 @@ impl IndexRestore<'_> {
         Ok(())
     }
 
+    /// Returns the request that creates the copy in the shards of `index`, which had `placement`.
+    async fn build_creation(
+        &self,
+        index: &IndexView,
+        placement: Option<&Placement>,
+    ) -> Result<TaskRequest> {
+        let mut creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
+        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
+        let mut shards = serde_json::from_value::<ClusterStatus>(status)?.node.shards;
+        let index_uid = &self.options.selection.index_uid;
+        let current = find_resource(&self.submitter, &format!("/indexes/{index_uid}")).await?;
+        let created_at = current.and_then(|it| it["createdAt"].as_str()?.parse().ok());
+        let created_at = created_at.map(|time: jiff::Timestamp| time.as_microsecond() as u64);
+        // A split may have moved the index since the backup, unless it was deleted.
+        let is_replicated = if created_at == Some(index.created_at()) {
+            shards.retain(|shard| shard.index_uids.contains(index_uid));
+            let path = format!("/indexes/{index_uid}/stats");
+            shards.len() > 1
+                && self.submitter.fetch_json(Method::GET, &path, None).await?["replicated"] == true
+        } else {
+            let placement = placement.cloned().unwrap_or(Placement::from_shard(FIRST_SHARD));
+            shards.retain(|shard| placement.contains(shard.id));
+            placement.is_replicated()
+        };
+        if !shards.is_empty() {
+            creation["shards"] = shards.iter().map(|shard| shard.id).collect();
+            creation["replicated"] = is_replicated.into();
+        }
+        Ok(TaskRequest::from_json(Method::POST, "/indexes".into(), &creation))
+    }
+
     /// Sends the documents in parts of about `upload_bytes`.
     async fn upload_index(
         &self,
         version: &Version,
+        placement: Option<&Placement>,
         upload_bytes: u64,
         mut later_tasks: Option<&mut LaterTasks<'_>>,
     ) -> Result<()> {
@@ -348,17 +377,7 @@ impl IndexRestore<'_> {
         let index_uid = &self.options.selection.index_uid;
         let index =
             version.get_index(index_uid).context("the backup lacks the index at that task")?;
-        let mut creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
-        let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
-        let mut shards = serde_json::from_value::<ClusterStatus>(status)?.node.shards;
-        shards.retain(|shard| shard.index_uids.contains(index_uid));
-        if !shards.is_empty() {
-            creation["shards"] = shards.iter().map(|shard| shard.id).collect();
-            let path = format!("/indexes/{index_uid}/stats");
-            let stats = self.submitter.fetch_json(Method::GET, &path, None).await?;
-            creation["replicated"] = (stats["replicated"] == true).into();
-        }
-        let creation = TaskRequest::from_json(Method::POST, "/indexes".into(), &creation);
+        let creation = self.build_creation(index, placement).await?;
         let created_at = run_upload_task(creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.
         let mut settings = index.settings().to_json();

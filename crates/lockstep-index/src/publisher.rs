@@ -106,6 +106,11 @@ impl VersionPublisher {
         self.replaced_versions.lock().finished_batch_uid = Some(batch_uid);
     }
 
+    /// Frees every replaced version, which only an engine without searches may do.
+    pub fn clear_replaced_versions(&self) {
+        self.replaced_versions.lock().versions.clear();
+    }
+
     /// Frees the replaced versions that have expired at `now`.
     pub fn release_replaced_versions(&self, now: Instant) {
         let mut replaced = self.replaced_versions.lock();

@@ -60,8 +60,8 @@ pub struct RestoreOptions {
     /// that were revoked after it
     #[arg(long)]
     allow_missing_api_keys: bool,
-    /// Confirm that the old nodes will not join this copy. Required, unless they use `--join`, if
-    /// `--peers` names none of them
+    /// Make a copy without webhooks, which the old nodes will not join. Required, unless they use
+    /// `--join`, if `--peers` names none of them
     #[arg(long, conflicts_with = "others_use_join")]
     separate_cluster: bool,
     #[command(flatten)]
@@ -77,13 +77,15 @@ fn open_stopped_node(
     let NodeConfig { cluster, engine, .. } = config;
     // Background threads can write until the process exits, so only the exit releases the lock.
     std::mem::forget(lock_directory(&cluster.data_directory)?);
-    let engine = Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?;
+    let engine =
+        Arc::new(Engine::open(&cluster.data_directory.join(INDEX_DIRECTORY_NAME), engine)?);
     // No service is offered on this listener.
     let runtime = create_runtime(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, None)?;
     Ok(StoppedNode {
         config: cluster,
         runtime,
-        engine: Arc::new(engine),
+        engine: engine.clone(),
+        compact_index: Box::new(move || engine.compact_offline_copy()),
         next_task_uid,
         excluded_key_uids,
     })
@@ -101,11 +103,13 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let progress = create_progress_bar(plan.count_bytes(shard))?;
     if shard != FIRST_SHARD {
         let node = open_stopped_node(config, None, Vec::new(), begin_restore)?;
-        let result = node.restore_shard(&plan, shard, |bytes| progress.inc(bytes));
+        let result = node.restore_shard(plan, shard, |bytes| progress.inc(bytes));
         progress.finish_and_clear();
-        result.context("the restore failed")?;
+        let report = result.context("the restore failed")?;
         inherit_directory_owner(data_directory)?;
         finish_restore(data_directory)?;
+        print_skipped_damage(&report);
+        report.last_task_uid.inspect(|uid| println!("Recovered tasks up to {uid}."));
         print_shard_report(shard);
         return Ok(());
     }
@@ -126,12 +130,22 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
         recovery.excluded_key_uids,
         begin_restore,
     )?;
-    let result = node.restore_backup(plan, |bytes| progress.inc(bytes)).await;
+    let result = node.restore_backup(plan, !separate_cluster, |bytes| progress.inc(bytes)).await;
     progress.finish_and_clear();
     let report = result.context("the restore failed")?;
     inherit_directory_owner(data_directory)?;
     finish_restore(data_directory)?;
+    print_skipped_damage(&report);
     print_report(&report);
+    if !report.webhook_origins.is_empty() {
+        let origins = report.webhook_origins.join(", ");
+        match separate_cluster {
+            true => println!("The copy has none of the webhooks to: {origins}."),
+            false => println!("The new cluster has webhooks to: {origins}."),
+        }
+    }
+    // The archive may grow until the command runs on the other shards.
+    let until_task = until_task.or(report.last_task_uid.filter(|_| report.is_last_task_finished));
     let until_flag = until_task.map_or(String::new(), |uid| format!(" --until-task {uid}"));
     print_next_steps(&report, &format!("`restore DIR{until_flag}`"), separate_cluster);
     Ok(())
@@ -181,6 +195,14 @@ pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
 fn check_voting(config: &ClusterConfig) -> Result<()> {
     ensure!(config.is_voting, "a node with --non-voting or --spare cannot found a cluster");
     Ok(())
+}
+
+fn print_skipped_damage(report: &RecoveryReport) {
+    for cause in &report.skipped_damage {
+        println!(
+            "An older generation and the archive have replaced a damaged generation: {cause}."
+        );
+    }
 }
 
 fn print_shard_report(shard: ShardId) {

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::remote::RemoteCluster;
-use super::{BackupWriter, COPY_UID_PREFIX, fetch_current_state, is_transient};
+use super::{BackupWriter, COPY_UID_PREFIX, fetch_current_state, is_transient, run_blocking};
 use crate::Client;
 use crate::signal::listen_for_termination;
 
@@ -75,13 +75,14 @@ async fn run_generations(
 ) -> Result<()> {
     loop {
         let range_start = range_starts.wait_for(Option::is_some).await?.unwrap_or_default();
-        let generations = match writer.catalog.read_newest_generations(1).map_err(Into::into) {
-            Err(error) if is_transient(&error) => {
-                cluster.report_failure(&error).await;
-                continue;
-            }
-            result => result?,
-        };
+        let generations =
+            match run_blocking(&writer.catalog, |it| it.read_newest_generations(1)).await {
+                Err(error) if is_transient(&error) => {
+                    cluster.report_failure(&error).await;
+                    continue;
+                }
+                result => result?,
+            };
         let reaches_archive =
             generations.first().is_some_and(|newest| newest.get_replay_start().0 >= range_start);
         let periodic = generations.iter().find(|generation| !generation.is_additional);
@@ -212,11 +213,14 @@ impl Follower<'_> {
             // A fork has changed the keys without raising their revision. The next page has them.
             *api_key_revision = None;
         }
-        let _guard = self.writer.files_lock.lock().await;
+        if let Some(list) = page.webhooks {
+            catalog.write_webhooks(list)?;
+        }
         let tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
         for (file, location) in
             tasks.filter_map(ArchivedTask::get_payload_file).zip(page.location.iter().cycle())
         {
+            self.writer.reservations.reserve_file(file.hash).await;
             cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
         }
         if let Some(uid) = gap_end {
@@ -229,6 +233,7 @@ impl Follower<'_> {
             }
         }
         self.archive.append_batches(page.batches)?;
+        self.writer.reservations.release_files();
         Ok(pin_id)
     }
 

@@ -1,21 +1,24 @@
 //! `lockstep backup`: copies generations, and optionally every later task, to a directory or a bucket.
 
 mod follow;
+mod pruning;
 mod remote;
 mod s3;
 mod target;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use lockstep_cluster::backup::{BackupCatalog, BackupError, BackupManifest, Generation, LastTasks};
 use lockstep_tasks::TaskState;
+use lockstep_types::IndexFile;
+use pruning::FileReservations;
 pub use remote::RemoteCluster;
 use serde_json::json;
 pub use target::{BackupTarget, create_target_parser, open_directory};
-use tokio::sync::Mutex;
 
 use super::{ConnectionOptions, ResponseError, create_progress_bar};
 
@@ -26,6 +29,8 @@ const MIN_ATTEMPT_COUNT: usize = 3;
 /// Each hides the round trips of the others, to the node and to the store.
 const PARTIAL_NAMES: [&str; 4] = ["partial", "partial-1", "partial-2", "partial-3"];
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest wait for blocking jobs after a signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct BackupOptions {
@@ -57,6 +62,15 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
     }
 }
 
+/// Runs `job` on another thread, because the archive shares the caller's.
+async fn run_blocking<T: Send + 'static>(
+    catalog: &BackupCatalog,
+    job: impl FnOnce(&BackupCatalog) -> Result<T, BackupError> + Send + 'static,
+) -> Result<T> {
+    let catalog = catalog.clone();
+    Ok(tokio::task::spawn_blocking(move || job(&catalog)).await??)
+}
+
 async fn download_task_state(
     cluster: &RemoteCluster<'_>,
     manifest: &BackupManifest,
@@ -84,8 +98,9 @@ struct BackupWriter {
     catalog: BackupCatalog,
     kept_count: usize,
     allows_stale: bool,
-    /// Held by the archive from the first file of a page to its record, and by pruning.
-    files_lock: Mutex<()>,
+    reservations: FileReservations,
+    /// The files that failed attempts at the next generation have copied or verified.
+    verified_files: RefCell<BTreeSet<IndexFile>>,
 }
 
 impl BackupWriter {
@@ -96,26 +111,24 @@ impl BackupWriter {
         min_batch_count: u64,
         is_additional: bool,
     ) -> Result<()> {
-        let last_tasks = LastTasks::from_directory(&self.catalog)?;
+        let last_tasks = run_blocking(&self.catalog, LastTasks::from_directory).await?;
         let manifest = cluster.open_backup().await?;
         let location = manifest.location.clone();
         let position = manifest.list_checkpoints().get_lowest_position();
         let batch_count = position.map_or(0, |position| position.batch_uid + 1);
         let result = match batch_count >= min_batch_count {
-            true => self.copy_generation(cluster, manifest, &last_tasks, is_additional).await,
+            true => tokio::select! {
+                result = self.copy_generation(cluster, manifest, last_tasks, is_additional) => result,
+                never = cluster.run_renewals(&location) => match never {},
+            },
             false => {
                 Err(anyhow!("the node has no checkpoint of batch {} yet", min_batch_count - 1))
             }
         };
         cluster.close_backup(&location).await;
-        result?;
-        let _guard = self.files_lock.lock().await;
-        // A restore that is reading the directory postpones the pruning to the next generation.
-        if let Some(_lock) = self.target.try_lock_for_pruning()? {
-            let pruning = self.catalog.prune_generations(self.kept_count);
-            pruning.context("cannot delete old generations")?;
-        }
-        Ok(())
+        let generation = result?;
+        self.verified_files.take();
+        self.prune_generations(generation).await.context("cannot delete old generations")
     }
 
     /// Copies the files that the directory lacks or holds corrupt.
@@ -123,36 +136,45 @@ impl BackupWriter {
         &self,
         cluster: &RemoteCluster<'_>,
         manifest: BackupManifest,
-        last_tasks: &LastTasks,
+        last_tasks: LastTasks,
         is_additional: bool,
-    ) -> Result<()> {
+    ) -> Result<Generation> {
         ensure!(
             self.allows_stale || !manifest.is_stale,
             "the node reaches no leader and may lack acknowledged tasks; use another node, or --allow-stale"
         );
         let task_state = download_task_state(cluster, &manifest).await?;
-        let (generation, state) = Generation::new(manifest, &task_state)?;
-        let generation = Generation { is_additional, ..generation };
-        self.catalog.claim_directory(generation.cluster_id, rand::random())?;
-        last_tasks.check_state(&state, generation.manifest.is_stale)?;
-        self.catalog.check_successor(&generation)?;
+        let (generation, state) = run_blocking(&self.catalog, move |catalog| {
+            let (generation, state) = Generation::new(manifest, &task_state)?;
+            let generation = Generation { is_additional, ..generation };
+            catalog.claim_directory(generation.cluster_id, rand::random())?;
+            last_tasks.check_state(&state, generation.manifest.is_stale)?;
+            catalog.check_successor(&generation)?;
+            let file = generation.manifest.task_state;
+            let mut writer = catalog.directory.create_file(file, PARTIAL_NAMES[0])?;
+            writer.append_chunk(&task_state).and_then(|()| writer.finish_file())?;
+            Ok((generation, state))
+        })
+        .await?;
 
         let (manifest, directory) = (&generation.manifest, &self.catalog.directory);
-        let mut writer = directory.create_file(manifest.task_state, PARTIAL_NAMES[0])?;
-        writer.append_chunk(&task_state).and_then(|()| writer.finish_file())?;
+        self.verified_files.borrow_mut().insert(manifest.task_state);
         let files = manifest.list_files();
         let total_bytes = files.iter().map(|file| file.size_bytes).sum();
         let progress = create_progress_bar(total_bytes)?;
-        let copied_bytes = Cell::new(task_state.len() as u64);
+        let copied_bytes = Cell::new(manifest.task_state.size_bytes);
         let mut files = Vec::from_iter(files);
         files.sort_by_key(|file| file.size_bytes);
         let files = RefCell::new(files);
         let take_largest_file = || files.borrow_mut().pop();
         let copy_files = async |partial_name| {
             while let Some(file) = take_largest_file() {
-                let copy = cluster.copy_file(&manifest.location, file, directory, partial_name);
-                let byte_count = copy.await.inspect_err(|_| files.borrow_mut().clear())?;
-                copied_bytes.update(|sum| sum + byte_count);
+                if !self.verified_files.borrow().contains(&file) {
+                    let copy = cluster.copy_file(&manifest.location, file, directory, partial_name);
+                    let byte_count = copy.await.inspect_err(|_| files.borrow_mut().clear())?;
+                    copied_bytes.update(|sum| sum + byte_count);
+                    self.verified_files.borrow_mut().insert(file);
+                }
                 progress.inc(file.size_bytes);
             }
             anyhow::Ok(())
@@ -160,7 +182,8 @@ impl BackupWriter {
         // No copy is canceled, so that the next attempt is the only writer of its partial file.
         join_all(PARTIAL_NAMES.map(copy_files)).await.into_iter().collect::<Result<()>>()?;
         let copied_bytes = copied_bytes.get();
-        self.catalog.add_generation(&generation, &state)?;
+        let added = generation.clone();
+        run_blocking(&self.catalog, move |catalog| catalog.add_generation(&added, &state)).await?;
         progress.finish_and_clear();
         println!("The backup is complete. Copied {copied_bytes} of {total_bytes} bytes.");
         if !manifest.is_stale
@@ -169,23 +192,31 @@ impl BackupWriter {
         {
             eprintln!("The cluster has not recorded the time of this backup: {error:#}");
         }
-        Ok(())
+        Ok(generation)
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-pub async fn create_backup(options: BackupOptions) -> Result<()> {
-    let target = options.target;
+pub fn create_backup(options: BackupOptions) -> Result<()> {
+    let target = &options.target;
     let (catalog, _lock) =
         target.open_for_writing().with_context(|| format!("cannot write a backup to {target}"))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(write_backup(options, catalog));
+    // The lock outlasts the blocking jobs, which may still change the backup.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
+}
+
+async fn write_backup(options: BackupOptions, catalog: BackupCatalog) -> Result<()> {
     let attempt_count = options.connection.urls.len().max(MIN_ATTEMPT_COUNT);
     let client = super::connect_to_node(options.connection).await?;
     let writer = BackupWriter {
         catalog,
-        target,
+        target: options.target,
         kept_count: options.keep_generations.into(),
         allows_stale: options.allow_stale,
-        files_lock: Mutex::default(),
+        reservations: FileReservations::default(),
+        verified_files: RefCell::default(),
     };
     if options.follow {
         let interval = Duration::from_secs(options.generation_interval.into());

@@ -1,6 +1,7 @@
 //! The backup routes of a running cluster.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -20,6 +21,8 @@ use super::RETRY_INTERVAL;
 use crate::Client;
 
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node closes a backup after 10 minutes without a request.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNK_COUNT: usize = 2;
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -96,6 +99,15 @@ impl<'a> RemoteCluster<'a> {
             append_chunk(chunk).await?;
         }
         Ok(())
+    }
+
+    /// Keeps the backup at `location` open while the store is slow. Never returns.
+    pub async fn run_renewals(&self, location: &BackupLocation) -> Infallible {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            // Any read renews it, even one that names no file.
+            drop(fetch_bytes(self.build_location_request(Method::GET, location)).await);
+        }
     }
 
     /// Copies `file` unless `directory` holds it intact. Returns the number of copied bytes.

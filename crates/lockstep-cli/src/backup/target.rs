@@ -62,7 +62,7 @@ pub fn open_directory(path: &Path) -> BackupDirectory {
 
 fn open_bucket(bucket: &Bucket, lease: Option<Arc<WriterLease>>) -> BackupCatalog {
     let store = Arc::new(BucketStore::new(bucket.clone(), lease));
-    BackupCatalog { directory: BackupDirectory { store } }
+    BackupCatalog { directory: BackupDirectory::from_store(store) }
 }
 
 impl BackupTarget {

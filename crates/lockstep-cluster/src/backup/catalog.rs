@@ -6,12 +6,10 @@
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
 //! | `api-keys` | The newest API keys that any backup has seen |
-//! | `owner` | The cluster of all these, the id of the archive's pin, their last task, the last members, and a detected fork |
+//! | `owner` | The cluster of all these, the id of the archive's pin, their last task, the last members and webhooks, and a detected fork |
 //!
 //! A record is written only after its files, and removed before them, so an interruption at any
 //! point leaves every remaining record whole.
-
-use std::collections::BTreeSet;
 
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::TaskState;
@@ -19,12 +17,12 @@ use lockstep_types::{BatchUid, Digest, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::directory::BackupDirectory;
-use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation, MemberList};
+use super::format::{ApiKeys, ArchivedBatch, Generation, MemberList, WebhookList};
 use super::store::FILES_NAME;
 use super::{BackupError, migration};
 
 const GENERATIONS_NAME: &str = "generations";
-const ARCHIVE_NAME: &str = "archive";
+pub const ARCHIVE_NAME: &str = "archive";
 const API_KEYS_NAME: &str = "api-keys";
 const OWNER_NAME: &str = "owner";
 const VERSION_1_MANIFEST_NAME: &str = "manifest";
@@ -44,12 +42,15 @@ struct Owner {
     /// The newest that the archive has seen.
     #[serde(default)]
     membership: Option<MemberList>,
+    /// The newest that the archive or a generation has seen.
+    #[serde(default)]
+    webhooks: Option<WebhookList>,
     /// Whether a writer has found that the cluster lost a task of this directory.
     #[serde(default)]
     has_forked: bool,
 }
 
-fn format_record_name(directory: &str, number: u64) -> String {
+pub(super) fn format_record_name(directory: &str, number: u64) -> String {
     format!("{directory}/{number:020}")
 }
 
@@ -95,6 +96,7 @@ impl BackupCatalog {
         cluster_id: Option<ClusterId>,
         new_pin_id: u64,
     ) -> Result<u64, BackupError> {
+        let _guard = self.directory.update_lock.lock();
         let stored: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
         let owner_id = match &stored {
             Some(owner) => owner.cluster_id,
@@ -115,6 +117,7 @@ impl BackupCatalog {
                 recorded_task_uid: None,
                 is_last_task_recorded: false,
                 membership: None,
+                webhooks: None,
                 has_forked: false,
             };
             self.directory.write_record(OWNER_NAME, &owner)?;
@@ -135,15 +138,42 @@ impl BackupCatalog {
         Ok(owner.is_some_and(|it| it.is_last_task_recorded && it.recorded_task_uid < Some(uid)))
     }
 
+    /// Stores the result of `update` if that returns `true`. Has no effect before
+    /// [`Self::claim_directory`].
+    fn update_owner(&self, update: impl FnOnce(&mut Owner) -> bool) -> Result<(), BackupError> {
+        let _guard = self.directory.update_lock.lock();
+        if let Some(mut owner) = self.directory.read_record(OWNER_NAME)?
+            && update(&mut owner)
+        {
+            self.directory.write_record(OWNER_NAME, &owner)?;
+        }
+        Ok(())
+    }
+
     /// Call this after writing the record that holds task `uid`. With `is_last`, no earlier record
     /// holds a later task than the recorded one.
     fn record_task_uid(&self, uid: Option<TaskUid>, is_last: bool) -> Result<(), BackupError> {
-        let Some(mut owner) = self.directory.read_record::<Owner>(OWNER_NAME)? else {
-            return Ok(());
-        };
-        owner.recorded_task_uid = owner.recorded_task_uid.max(uid);
-        owner.is_last_task_recorded |= is_last;
-        self.directory.write_record(OWNER_NAME, &owner).map(drop)
+        self.update_owner(|owner| {
+            owner.recorded_task_uid = owner.recorded_task_uid.max(uid);
+            owner.is_last_task_recorded |= is_last;
+            true
+        })
+    }
+
+    pub(super) fn read_webhooks(&self) -> Result<Option<WebhookList>, BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        Ok(owner.and_then(|owner| owner.webhooks))
+    }
+
+    /// Has no effect unless `list` differs from the stored one, and is not older.
+    pub fn write_webhooks(&self, list: WebhookList) -> Result<(), BackupError> {
+        self.update_owner(|owner| {
+            let is_new = owner.webhooks.as_ref().is_none_or(|stored| {
+                stored.webhooks != list.webhooks && stored.log_position <= list.log_position
+            });
+            owner.webhooks = Some(list);
+            is_new
+        })
     }
 
     pub(super) fn read_membership(&self) -> Result<Option<MemberList>, BackupError> {
@@ -151,11 +181,11 @@ impl BackupCatalog {
         Ok(owner.and_then(|owner| owner.membership))
     }
 
-    /// Has no effect before [`Self::claim_directory`].
     pub fn write_membership(&self, membership: &MemberList) -> Result<(), BackupError> {
-        let Some(owner) = self.directory.read_record(OWNER_NAME)? else { return Ok(()) };
-        let owner = Owner { membership: Some(membership.clone()), ..owner };
-        self.directory.write_record(OWNER_NAME, &owner).map(drop)
+        self.update_owner(|owner| {
+            owner.membership = Some(membership.clone());
+            true
+        })
     }
 
     pub fn has_recorded_fork(&self) -> Result<bool, BackupError> {
@@ -163,13 +193,10 @@ impl BackupCatalog {
         Ok(owner.is_some_and(|owner| owner.has_forked))
     }
 
-    /// Has no effect before [`Self::claim_directory`].
     pub(super) fn record_fork(&self, has_forked: bool) -> Result<(), BackupError> {
-        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
-        if let Some(owner) = owner.filter(|owner| owner.has_forked != has_forked) {
-            self.directory.write_record(OWNER_NAME, &Owner { has_forked, ..owner })?;
-        }
-        Ok(())
+        self.update_owner(|owner| {
+            std::mem::replace(&mut owner.has_forked, has_forked) != has_forked
+        })
     }
 
     /// Returns the names of the generations, oldest first.
@@ -200,9 +227,18 @@ impl BackupCatalog {
     /// ones after the oldest of them. The newest is first.
     pub fn read_newest_generations(
         &self,
+        periodic_count: usize,
+    ) -> Result<Vec<Generation>, BackupError> {
+        self.read_last_generations(&mut self.list_generations()?, periodic_count)
+    }
+
+    /// Like [`Self::read_newest_generations`], and removes the returned ones from `names`.
+    pub(super) fn read_last_generations(
+        &self,
+        names: &mut Vec<String>,
         mut periodic_count: usize,
     ) -> Result<Vec<Generation>, BackupError> {
-        let (mut names, mut generations) = (self.list_generations()?, Vec::new());
+        let mut generations = Vec::new();
         while periodic_count > 0
             && let Some(name) = names.pop()
         {
@@ -237,6 +273,7 @@ impl BackupCatalog {
         state: &TaskState,
     ) -> Result<(), BackupError> {
         self.write_api_keys(&ApiKeys::from_state(state))?;
+        self.write_webhooks(WebhookList::from_state(state, generation.log_position))?;
         let newest = self.find_newest_generation()?;
         let is_repeated = !generation.is_additional
             && newest.is_some_and(|newest| newest.log_position == generation.log_position);
@@ -257,6 +294,7 @@ impl BackupCatalog {
 
     /// Has no effect unless `keys` are newer than the stored ones.
     pub fn write_api_keys(&self, keys: &ApiKeys) -> Result<(), BackupError> {
+        let _guard = self.directory.update_lock.lock();
         if self.read_api_keys()?.is_none_or(|stored| stored.revision < keys.revision) {
             self.directory.write_record(API_KEYS_NAME, keys)?;
         }
@@ -268,9 +306,18 @@ impl BackupCatalog {
         &self,
         batch_uid: BatchUid,
     ) -> Result<Vec<BatchUid>, BackupError> {
+        Ok(self.split_archive_files(batch_uid)?.1)
+    }
+
+    /// Returns the archive files before those of [`Self::list_archive_files`], and those.
+    pub(super) fn split_archive_files(
+        &self,
+        batch_uid: BatchUid,
+    ) -> Result<(Vec<BatchUid>, Vec<BatchUid>), BackupError> {
         let mut first_uids = self.list_numbers(ARCHIVE_NAME)?;
         let earlier_count = first_uids.partition_point(|uid| *uid <= batch_uid).saturating_sub(1);
-        Ok(first_uids.split_off(earlier_count))
+        let later_uids = first_uids.split_off(earlier_count);
+        Ok((first_uids, later_uids))
     }
 
     pub(super) fn read_archive_file(
@@ -317,33 +364,6 @@ impl BackupCatalog {
     pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
         let end = self.read_last_batch()?.map(|batch| (batch.uid, batch.digest));
         Ok(ArchiveWriter { catalog: self.clone(), open_batches: Vec::new(), end })
-    }
-
-    /// Keeps [`Self::read_newest_generations`], the archive from the oldest of them on, and their
-    /// files. No other writer or reader may use the directory meanwhile.
-    pub fn prune_generations(&self, kept_count: usize) -> Result<(), BackupError> {
-        let names = self.list_generations()?;
-        let generations = self.read_newest_generations(kept_count)?;
-        let removed = &names[..names.len() - generations.len()];
-        let Some((first_uid, _)) = generations.iter().map(Generation::get_replay_start).min()
-        else {
-            return Ok(());
-        };
-        let files = generations.iter().flat_map(|generation| generation.manifest.list_files());
-        let mut hashes = BTreeSet::from_iter(files.map(|file| file.hash));
-        let kept_uids = self.list_archive_files(first_uid)?;
-        for uid in &kept_uids {
-            let batches = self.read_intact_batches(*uid)?.unwrap_or_default();
-            let tasks = batches.iter().flat_map(|batch| &batch.tasks);
-            hashes.extend(tasks.filter_map(ArchivedTask::get_payload_file).map(|file| file.hash));
-        }
-        removed.iter().try_for_each(|name| self.directory.store.remove_record(name))?;
-        for uid in
-            self.list_numbers(ARCHIVE_NAME)?.into_iter().take_while(|u| Some(u) < kept_uids.first())
-        {
-            self.directory.store.remove_record(&format_record_name(ARCHIVE_NAME, uid))?;
-        }
-        self.directory.remove_other_files(&hashes)
     }
 
     fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {

@@ -1,23 +1,25 @@
 //! The content of a backup directory on any store: checksummed records by name, and verified files
 //! by hash. All methods block.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use lockstep_runtime::Disk;
-use lockstep_types::{Digest, IndexFile, SharedBytes};
+use lockstep_types::{IndexFile, SharedBytes};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::BackupError;
 use super::disk_store::DiskStore;
 use super::format::{decode_record, encode_record};
-use super::store::{BackupStore, FILES_NAME, FileOutput};
+use super::store::{BackupStore, FileOutput};
 
 #[derive(Clone)]
 pub struct BackupDirectory {
     pub store: Arc<dyn BackupStore>,
+    /// Held from reading a record until it is replaced, because two threads may update it.
+    pub(super) update_lock: Arc<Mutex<()>>,
 }
 
 /// Writes one file, which gets its name only once it is complete, verified and durable.
@@ -29,7 +31,11 @@ pub struct BackupFileWriter<'a> {
 
 impl BackupDirectory {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        Self { store: Arc::new(DiskStore { disk, path }) }
+        Self::from_store(Arc::new(DiskStore { disk, path }))
+    }
+
+    pub fn from_store(store: Arc<dyn BackupStore>) -> Self {
+        Self { store, update_lock: Arc::default() }
     }
 
     pub(super) fn read_record<T: DeserializeOwned>(
@@ -53,7 +59,7 @@ impl BackupDirectory {
 
     /// Returns the content of `file` after verifying its hash.
     pub fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
-        self.store.read_file(file)
+        self.store.read_file(file).map_err(|error| error.attribute_to_file(file))
     }
 
     /// Writers that run at the same time need different values of `partial_name`.
@@ -64,14 +70,6 @@ impl BackupDirectory {
     ) -> Result<BackupFileWriter<'_>, BackupError> {
         let output = self.store.create_file(file, partial_name)?;
         Ok(BackupFileWriter { file, output, hasher: blake3::Hasher::new() })
-    }
-
-    pub(super) fn remove_other_files(&self, kept: &BTreeSet<Digest>) -> Result<(), BackupError> {
-        let mut names = self.store.list_entries(FILES_NAME)?;
-        names.retain(|name| {
-            blake3::Hash::from_hex(name).is_ok_and(|hash| !kept.contains(&Digest(hash.into())))
-        });
-        self.store.remove_files(&names)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lockstep_payload::compute_file_hash;
 use lockstep_runtime::{Disk, DiskFile, OpenMode};
-use lockstep_types::{IndexFile, SharedBytes};
+use lockstep_types::{Digest, IndexFile, SharedBytes};
 
 use super::BackupError;
 use super::store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
@@ -105,9 +105,10 @@ impl BackupStore for DiskStore {
         Ok(Box::new(DiskOutput { disk, partial_path, final_path, file, written_bytes: 0 }))
     }
 
-    fn remove_files(&self, names: &[String]) -> Result<(), BackupError> {
-        names.iter().try_for_each(|name| {
-            access_path(&self.path.join(FILES_NAME).join(name), |path| self.disk.remove_file(path))
+    fn remove_files(&self, hashes: &[Digest]) -> Result<(), BackupError> {
+        hashes.iter().try_for_each(|hash| {
+            let path = self.path.join(FILES_NAME).join(hash.to_string());
+            access_path(&path, |path| self.disk.remove_file(path))
         })
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::{
     ApiKey, FIRST_SHARD, LogPosition, RecoveredBatch, ReplayTask, ShardedBatch, Task, TaskState,
-    TaskStatus, TaskSummary,
+    TaskStatus, TaskSummary, Webhook,
 };
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
 use lockstep_types::versions::BACKUP;
@@ -254,6 +254,21 @@ pub struct MemberList {
     pub members: Vec<Member>,
 }
 
+/// The definitions of the webhooks when the log was applied up to `log_position`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WebhookList {
+    pub log_position: LogPosition,
+    /// Without their delivery positions, since a restored cluster sends only its own tasks.
+    pub webhooks: Vec<Webhook>,
+}
+
+impl WebhookList {
+    pub fn from_state(state: &TaskState, log_position: LogPosition) -> Self {
+        let webhooks = state.webhooks().map(|it| Webhook { next_task_uid: 0, ..it.clone() });
+        Self { log_position, webhooks: webhooks.collect() }
+    }
+}
+
 /// The request header with the `ENGINE_VERSION` of an archive's client. Release 0.2.0 sends none.
 pub const CLIENT_VERSION_HEADER: &str = "lockstep-client-version";
 
@@ -272,6 +287,9 @@ pub struct ArchivePage {
     pub next_task_uid: Option<TaskUid>,
     #[serde(default)]
     pub membership: Option<MemberList>,
+    /// A node of release 0.4.0 sends none.
+    #[serde(default)]
+    pub webhooks: Option<WebhookList>,
     /// Holds the large payloads open.
     pub location: Option<BackupLocation>,
     /// Present if they are newer than the client's.

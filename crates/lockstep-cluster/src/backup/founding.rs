@@ -8,18 +8,18 @@ use std::sync::Arc;
 
 use lockstep_payload::{PayloadError, PayloadStore};
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_tasks::{ApiKey, FIRST_SHARD, TaskState};
+use lockstep_tasks::{ApiKey, FIRST_SHARD, FLAG_WEBHOOK_ID, TaskState};
 use lockstep_types::{
-    AppliedPosition, BatchInput, IndexEngine, ShardId, TaskInput, TaskUid, TimestampMicros,
-    VerifiedPayload,
+    AppliedPosition, BatchInput, BatchUid, EngineError, IndexEngine, ShardId, TaskInput, TaskUid,
+    TimestampMicros,
 };
 
 use super::BackupError;
-use super::format::{Generation, to_file};
 use super::founding_check::check_old_founders;
+use super::index_rebuild::read_task_payload;
 use super::restore_plan::{HistoryEnd, RestorePlan};
 use crate::consensus::{found_cluster, load_task_state};
-use crate::replica::{DigestCheck, PeerKeys, verify_position};
+use crate::replica::{DigestCheck, PeerKeys, count_tasks, verify_position};
 use crate::{ClusterConfig, StartError};
 
 const MIN_SKIPPED_UID_COUNT: u64 = 1_000_000;
@@ -44,6 +44,12 @@ pub struct RecoveryReport {
     pub revocations_known_until: TimestampMicros,
     /// The shards but the first, with their former members. Each needs its index from one of them.
     pub other_shards: BTreeMap<ShardId, Vec<String>>,
+    /// Whether the backup has a finished batch that ends with `last_task_uid`.
+    pub is_last_task_finished: bool,
+    /// The origins of the webhooks that a restore has kept, or has left out.
+    pub webhook_origins: Vec<String>,
+    /// Why a restore could not start from a newer generation.
+    pub skipped_damage: Vec<String>,
 }
 
 /// Makes `state` continue from `checkpoint`. Returns the tasks that the cluster had released and that
@@ -70,6 +76,8 @@ pub struct StoppedNode {
     pub config: ClusterConfig,
     pub runtime: Runtime,
     pub engine: Arc<dyn IndexEngine>,
+    /// Completes the pending merges of `engine`, and releases its replaced versions.
+    pub compact_index: Box<dyn Fn() -> Result<(), EngineError>>,
     /// The first uid of the new cluster. `None` derives it from the age of the state.
     pub next_task_uid: Option<TaskUid>,
     /// The API keys that the new cluster must not have.
@@ -78,74 +86,94 @@ pub struct StoppedNode {
 
 impl StoppedNode {
     /// Founds a cluster from `plan` in an empty data directory. `report_progress` receives the size
-    /// of each copied chunk.
+    /// of each chunk or payload that was read.
     pub async fn restore_backup(
         &self,
         plan: RestorePlan,
+        keeps_webhooks: bool,
         report_progress: impl Fn(u64),
     ) -> Result<RecoveryReport, BackupError> {
-        let checkpoint = plan.find_checkpoint(FIRST_SHARD);
-        let RestorePlan {
-            catalog,
-            mut timeline,
-            mut state,
-            history_end,
-            has_later_damage,
-            revocations_known_until,
-        } = plan;
-        self.remove_excluded_keys(&mut state)?;
-        let next_task_uid = self.select_next_task_uid(&state, history_end)?;
-        if has_later_damage && self.next_task_uid.is_none() {
-            return Err(BackupError::Unusable(format!(
-                "the backup is damaged after `--until-task`, so the uids that are in use are \
-                 unknown; add `--next-task-uid {next_task_uid}`, or a higher uid if the old cluster \
-                 or an earlier restore may have reached it"
-            )));
-        }
-        timeline.install_checkpoint(checkpoint.as_deref(), &*self.engine, &report_progress)?;
-        let payloads = self.open_payload_store().await?;
-        let Generation { manifest, last_task_uid, .. } = timeline.generation.clone();
-        for payload in &manifest.payloads {
-            let bytes = catalog.directory.read_file(to_file(payload))?;
-            payloads
-                .import_payload(payload.id, VerifiedPayload { hash: payload.hash, bytes })
-                .await?;
-            report_progress(payload.size_bytes);
-        }
-        while Some(timeline.get_next_task_uid()) <= state.last_task_uid()
-            && let Some((task, _)) = timeline.read_next_task(None)?
-        {
-            if let Some(payload) =
-                task.replay.payload.filter(|_| Some(task.replay.uid) > last_task_uid)
-                && let Some(content) = timeline.read_payload(&task)?
-            {
-                payloads.import_payload(payload.id, content).await?;
+        let (plan, (next_task_uid, position, contents)) = self.retry_after_damage(plan, |plan| {
+            self.remove_excluded_keys(&mut plan.state)?;
+            let next_task_uid = self.select_next_task_uid(&plan.state, plan.history_end)?;
+            if plan.has_later_damage && self.next_task_uid.is_none() {
+                return Err(BackupError::Unusable(format!(
+                    "the backup is damaged after `--until-task`, so the uids that are in use are \
+                     unknown; add `--next-task-uid {next_task_uid}`, or a higher uid if the old \
+                     cluster or an earlier restore may have reached it"
+                )));
             }
+            let position = self.rebuild_index(plan, FIRST_SHARD, &report_progress)?;
+            // The new cluster applies the unfinished tasks, so that an operator can still fail one.
+            plan.state.release_unused_payloads();
+            let tasks = plan.state.get_replay_tasks_from(count_tasks(position));
+            let mut contents = Vec::new();
+            for (uid, payload) in Vec::from_iter(tasks.filter_map(|it| Some((it.uid, it.payload?)))) {
+                contents.extend(read_task_payload(plan, uid)?.map(|it| (payload.id, it)));
+                report_progress(payload.size_bytes);
+            }
+            Ok((next_task_uid, position, contents))
+        })?;
+        let payloads = self.open_payload_store().await?;
+        for (id, content) in contents {
+            payloads.import_payload(id, content).await?;
         }
-        let checkpoints = manifest.list_checkpoints();
+        let RestorePlan { mut state, revocations_known_until, skipped_damage, .. } = plan;
+        let webhooks = state.webhooks().filter(|webhook| webhook.id != FLAG_WEBHOOK_ID);
+        let webhook_origins = webhooks.map(|webhook| webhook.origin.clone()).collect();
+        if !keeps_webhooks {
+            state.replace_webhooks(Vec::new());
+        }
+        let is_last_task_finished = position.map(|it| it.task_uid) == state.last_task_uid();
         let report = if state.is_sharded() {
-            let floors = state.list_shards().filter_map(|shard| {
-                Some((shard, checkpoints.find_checkpoint(&state, shard)?.position.batch_uid))
-            });
-            state.reset_shard_floors(floors.collect());
-            self.found_with_shards(state, &payloads, next_task_uid).await?
+            let floor = position.map(|position| position.batch_uid);
+            self.found_with_shards(state, floor, &payloads, next_task_uid).await?
         } else {
-            let position = checkpoints.get_lowest_position();
             self.found_from_state(state, position, &payloads, next_task_uid).await?
         };
-        Ok(RecoveryReport { revocations_known_until, ..report })
+        Ok(RecoveryReport {
+            revocations_known_until,
+            is_last_task_finished,
+            webhook_origins,
+            skipped_damage,
+            ..report
+        })
     }
 
-    /// Puts the checkpoint of `shard` into an empty data directory. The node then joins the restored
-    /// cluster, and replays the later batches from its log.
+    /// Builds the index of `shard` in an empty data directory. The node then joins the restored
+    /// cluster, which must end with the same batch.
     pub fn restore_shard(
         &self,
-        plan: &RestorePlan,
+        plan: RestorePlan,
         shard: ShardId,
         report_progress: impl Fn(u64),
-    ) -> Result<(), BackupError> {
-        let checkpoint = plan.find_checkpoint(shard);
-        plan.timeline.install_checkpoint(checkpoint.as_deref(), &*self.engine, &report_progress)
+    ) -> Result<RecoveryReport, BackupError> {
+        let (plan, position) = self
+            .retry_after_damage(plan, |plan| self.rebuild_index(plan, shard, &report_progress))?;
+        plan.check_end_unchanged()?;
+        let last_task_uid = position.map(|position| position.task_uid);
+        Ok(RecoveryReport {
+            last_task_uid,
+            skipped_damage: plan.skipped_damage,
+            ..Default::default()
+        })
+    }
+
+    /// Repeats `restore` from an older generation for as long as it finds a damaged file.
+    fn retry_after_damage<T>(
+        &self,
+        mut plan: RestorePlan,
+        restore: impl Fn(&mut RestorePlan) -> Result<T, BackupError>,
+    ) -> Result<(RestorePlan, T), BackupError> {
+        loop {
+            match restore(&mut plan) {
+                Err(BackupError::DamagedFile { file, cause }) => {
+                    plan = plan.exclude_file(file, cause)?;
+                    self.engine.withdraw_state()?;
+                }
+                result => return Ok((plan, result?)),
+            }
+        }
     }
 
     /// Returns this node's shard in its own log.
@@ -220,7 +248,7 @@ impl StoppedNode {
             let next_task_uid =
                 self.select_next_task_uid(&state, HistoryEnd::from_state(&state))?;
             let payloads = self.open_payload_store().await?;
-            let report = self.found_with_shards(state, &payloads, next_task_uid).await?;
+            let report = self.found_with_shards(state, None, &payloads, next_task_uid).await?;
             return Ok(RecoveryReport { revocations_known_until, ..report });
         }
         let position = self.engine.load_committed_state()?;
@@ -278,10 +306,12 @@ impl StoppedNode {
         }
     }
 
-    /// A decided batch cannot change, so this node needs the payload of every retained task.
+    /// A decided batch cannot change, so this node needs the payload of every retained task after `floor`,
+    /// which the index of each shard must include.
     async fn found_with_shards(
         &self,
         mut state: TaskState,
+        floor: Option<BatchUid>,
         payloads: &PayloadStore,
         next_task_uid: TaskUid,
     ) -> Result<RecoveryReport, BackupError> {
@@ -292,7 +322,7 @@ impl StoppedNode {
             }));
         let first_lost_uid = last_decided_task_uid.map_or(0, |uid| uid + 1);
         state.abort_undecided_tasks();
-        state.reset_retention(None);
+        state.reset_retention(floor);
         let now = self.runtime.clock.get_wall_time_micros();
         state.skip_task_uids(next_task_uid, now, state.cluster_version());
         state.release_unused_payloads();

@@ -8,8 +8,8 @@
 //! | --- | --- |
 //! | `format`, `migration`, `repetition`, `shard_checkpoints` | What nodes send and directories hold |
 //! | `source`, `held_files`, `pins`, `index_replay` | A running node |
-//! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `restore_plan` | A backup directory |
-//! | `founding`, `founding_check` | A stopped node |
+//! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `pruning`, `restore_plan` | A backup directory |
+//! | `founding`, `founding_check`, `index_rebuild` | A stopped node |
 
 mod catalog;
 mod directory;
@@ -19,9 +19,11 @@ mod format;
 mod founding;
 mod founding_check;
 mod held_files;
+mod index_rebuild;
 mod index_replay;
 mod migration;
 mod pins;
+mod pruning;
 mod repetition;
 mod restore_plan;
 mod shard_checkpoints;
@@ -32,18 +34,19 @@ mod timeline;
 use std::io;
 use std::path::PathBuf;
 
-pub use catalog::{ArchiveWriter, BackupCatalog};
+pub use catalog::{ARCHIVE_NAME, ArchiveWriter, BackupCatalog};
 pub use directory::{BackupDirectory, BackupFileWriter};
 pub use fork_check::{LastTasks, is_task_in_history};
 pub use format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
-    CLIENT_VERSION_HEADER, Generation, MemberList, decode_record, encode_record,
+    CLIENT_VERSION_HEADER, Generation, MemberList, WebhookList, decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, StoppedNode};
 pub use index_replay::ReplayProgress;
 use lockstep_payload::PayloadError;
 use lockstep_types::versions::UnsupportedVersion;
-use lockstep_types::{EngineError, TaskUid};
+use lockstep_types::{EngineError, IndexFile, TaskUid};
+pub use pruning::PruningPlan;
 pub use repetition::{RepeatedTask, ReplayRequest, ReplayStep, redirect_operation};
 pub use restore_plan::RestorePlan;
 pub use shard_checkpoints::ShardCheckpoints;
@@ -61,6 +64,9 @@ pub enum BackupError {
     Unsupported { name: String, cause: UnsupportedVersion },
     #[error("{0} is corrupt")]
     Corrupt(String),
+    /// The store has lost or changed the content of `file`.
+    #[error("{cause}")]
+    DamagedFile { file: IndexFile, cause: String },
     #[error("the backup has a gap: it lacks task {0}, and holds later ones")]
     Gap(TaskUid),
     #[error("{0}")]
@@ -71,4 +77,28 @@ pub enum BackupError {
     Payload(#[from] PayloadError),
     #[error(transparent)]
     Store(#[from] StartError),
+}
+
+impl BackupError {
+    /// Describes an error of reading an entry, if no retry can succeed.
+    fn describe_damage(&self) -> Option<String> {
+        const EIO: i32 = 5;
+        match self {
+            Self::Corrupt(_) | Self::Unsupported { .. } | Self::DamagedFile { .. } => {
+                Some(self.to_string())
+            }
+            Self::Io { path, source } if source.kind() == io::ErrorKind::NotFound => {
+                Some(format!("{} is missing", path.display()))
+            }
+            Self::Io { source, .. } if source.raw_os_error() == Some(EIO) => {
+                Some(format!("{self}: {source}"))
+            }
+            _ => None,
+        }
+    }
+
+    /// Turns an error of reading `file` into [`Self::DamagedFile`], if no retry can succeed.
+    fn attribute_to_file(self, file: IndexFile) -> Self {
+        self.describe_damage().map_or(self, |cause| Self::DamagedFile { file, cause })
+    }
 }

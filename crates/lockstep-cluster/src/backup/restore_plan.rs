@@ -1,17 +1,19 @@
 //! Builds the task state of a restore from a backup directory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_tasks::{FIRST_SHARD, RecoveredBatch, ReplayTask, TaskState};
-use lockstep_types::{Checkpoint, ShardId, TaskUid, TimestampMicros};
+use lockstep_tasks::{RecoveredBatch, ReplayTask, TaskState};
+use lockstep_types::{Checkpoint, IndexFile, ShardId, TaskUid, TimestampMicros};
 
 use super::BackupError;
 use super::catalog::BackupCatalog;
 use super::format::{ApiKeys, Generation};
 use super::founding_check::check_old_founders;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, describe_young_generation};
 use crate::ClusterConfig;
 use crate::consensus::{Member, decode_members};
+use crate::replica::count_tasks;
 
 /// The state that a restore founds a cluster from. Building it changes no file.
 pub struct RestorePlan {
@@ -23,6 +25,28 @@ pub struct RestorePlan {
     /// Whether the backup's tasks after those of `state` are unreadable, so that its end is unknown.
     pub(super) has_later_damage: bool,
     pub(super) revocations_known_until: TimestampMicros,
+    /// The backup does not know that this task and the later ones have finished.
+    pub(super) first_unfinished_uid: TaskUid,
+    /// Why each generation that is newer than that of `timeline` is unusable.
+    pub(super) skipped_damage: Vec<String>,
+    request: RestoreRequest,
+}
+
+#[derive(Clone, Default)]
+struct RestoreRequest {
+    until_uid: Option<TaskUid>,
+    allows_missing_keys: bool,
+    /// No generation with one of these is used. Each has a description of its damage.
+    damaged_files: BTreeMap<IndexFile, String>,
+}
+
+/// The damaged generations that a restore would otherwise have started from.
+#[derive(Default)]
+struct SkippedGenerations {
+    causes: Vec<String>,
+    /// The last task that one of them is known to hold.
+    last_task_uid: Option<TaskUid>,
+    has_unreadable_record: bool,
 }
 
 /// The end of the old cluster's known tasks, from which the uid gap is counted.
@@ -47,31 +71,63 @@ impl RestorePlan {
         until_uid: Option<TaskUid>,
         allows_missing_keys: bool,
     ) -> Result<Self, BackupError> {
+        let request = RestoreRequest { until_uid, allows_missing_keys, ..Default::default() };
+        Self::from_request(catalog, request)
+    }
+
+    /// Returns a plan for the same tasks from a generation without `file`, whose damage is `cause`.
+    pub(super) fn exclude_file(
+        mut self,
+        file: IndexFile,
+        cause: String,
+    ) -> Result<Self, BackupError> {
+        if self.request.damaged_files.insert(file, cause.clone()).is_some() {
+            return Err(BackupError::DamagedFile { file, cause });
+        }
+        Self::from_request(self.catalog, self.request)
+    }
+
+    fn from_request(catalog: BackupCatalog, request: RestoreRequest) -> Result<Self, BackupError> {
+        let RestoreRequest { until_uid, allows_missing_keys, .. } = request;
         // Every `until_uid` counts the uid gap from the same task.
         let whole_plan = until_uid.map(|_| Self::new(catalog.clone(), None, true));
         let (backup_end, has_later_damage) = match whole_plan.transpose() {
             Ok(plan) => (plan.map(|plan| plan.history_end), false),
             Err(_) => (None, true),
         };
-        let recorded_uid = catalog.read_recorded_task_uid()?;
-        let (mut tasks, mut state) = Timeline::open(&catalog, |generation| {
-            until_uid.is_none_or(|uid| generation.last_task_uid <= Some(uid))
+        let recorded_uid = catalog.read_recorded_task_uid().map_err(|error| {
+            let Some(cause) = error.describe_damage() else { return error };
+            BackupError::Unusable(format!(
+                "{cause}; to restore without a check for lost records, and with the webhooks of the \
+                 generation, delete that file"
+            ))
         })?;
+        let (mut tasks, mut state, skipped) = open_intact_generation(&catalog, &request)?;
+        let recorded_uid = recorded_uid.max(skipped.last_task_uid);
         let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
         let mut batches = Vec::new();
         loop {
             let (task, engine_version) = match tasks.read_next_task(until_uid) {
                 Ok(Some(task)) => task,
-                Ok(None) if until_uid.is_some() || state.last_task_uid() >= recorded_uid => break,
+                Ok(None) if until_uid.is_some() => break,
+                Ok(None)
+                    if state.last_task_uid() >= recorded_uid
+                        && (!skipped.has_unreadable_record
+                            || catalog.ends_before_task(state.next_task_uid())?) =>
+                {
+                    break;
+                }
                 Ok(None) | Err(BackupError::Gap(_)) => {
-                    let cause =
-                        "a file in archive/ or generations/ is missing, or was never written";
+                    let cause = skipped.causes.last().map_or(
+                        "a file in archive/ or generations/ is missing, or was never written",
+                        String::as_str,
+                    );
                     return Err(build_gap_error(&state, cause));
                 }
-                Err(error @ (BackupError::Corrupt(_) | BackupError::Unsupported { .. })) => {
-                    return Err(build_gap_error(&state, &error.to_string()));
+                Err(error) => {
+                    let cause = error.describe_damage();
+                    return Err(cause.map_or(error, |cause| build_gap_error(&state, &cause)));
                 }
-                Err(error) => return Err(error),
             };
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
             batches.extend(tasks.take_batch(replay.uid));
@@ -112,6 +168,12 @@ impl RestorePlan {
             keys.retain(|key| until_uid.is_none() || key.created_at <= state.last_timestamp());
             state.replace_api_keys(keys);
         }
+        if let Some(list) = catalog.read_webhooks()?
+            && list.log_position >= timeline.generation.log_position
+        {
+            state.replace_webhooks(list.webhooks);
+        }
+        let first_unfinished_uid = tasks.get_first_unfinished_uid().unwrap_or(TaskUid::MAX);
         let history_end = backup_end
             .filter(|end| end.unused_uid >= state.next_task_uid())
             .unwrap_or_else(|| HistoryEnd::from_state(&state));
@@ -122,7 +184,24 @@ impl RestorePlan {
             history_end,
             has_later_damage,
             revocations_known_until,
+            first_unfinished_uid,
+            skipped_damage: skipped.causes,
+            request,
         })
+    }
+
+    /// Fails if the plan restores through the end of the backup, and a writer has moved that end.
+    pub(super) fn check_end_unchanged(&self) -> Result<(), BackupError> {
+        if self.request.until_uid.is_none()
+            && self.catalog.read_recorded_task_uid()? > self.state.last_task_uid()
+        {
+            return Err(BackupError::Unusable(
+                "the backup is still growing, and every shard must end with the same task; add the \
+                 `--until-task` that this command has printed on the voter"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Fails if the old founders would not find a cluster that the node of `config` restores.
@@ -164,14 +243,55 @@ impl RestorePlan {
         checkpoints.find_checkpoint(&self.state, shard).cloned()
     }
 
-    /// The size of the generation's files that a node of `shard` copies.
+    /// The size of the files and payloads that a node of `shard` reads.
     pub fn count_bytes(&self, shard: ShardId) -> u64 {
-        let payloads =
-            self.timeline.generation.manifest.payloads.iter().filter(|_| shard == FIRST_SHARD);
         let checkpoint = self.find_checkpoint(shard);
         let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
-        files.map(|file| file.size_bytes).chain(payloads.map(|payload| payload.size_bytes)).sum()
+        let first_uid = count_tasks(checkpoint.as_ref().map(|checkpoint| checkpoint.position));
+        let tasks = self.state.get_replay_tasks_from(first_uid);
+        let tasks = tasks.filter(|task| self.state.is_payload_needed(task, shard));
+        let payload_sizes = tasks.filter_map(|task| Some(task.payload?.size_bytes));
+        files.map(|file| file.size_bytes).chain(payload_sizes).sum()
     }
+}
+
+/// Starts at the newest generation that is old enough for `request` and not known to be damaged.
+fn open_intact_generation(
+    catalog: &BackupCatalog,
+    request: &RestoreRequest,
+) -> Result<(Timeline, TaskState, SkippedGenerations), BackupError> {
+    let mut skipped = SkippedGenerations::default();
+    let mut cause = "the directory holds no backup".to_owned();
+    for name in catalog.list_generations()?.iter().rev() {
+        let generation = match catalog.read_generation(name) {
+            Ok(generation) => generation,
+            Err(error) => {
+                skipped.causes.push(error.describe_damage().ok_or(error)?);
+                skipped.has_unreadable_record = true;
+                continue;
+            }
+        };
+        let last_uid = generation.last_task_uid;
+        if request.until_uid.is_some_and(|uid| last_uid > Some(uid)) {
+            cause = describe_young_generation(&generation);
+            continue;
+        }
+        let files = generation.manifest.list_files();
+        let damage = match files.iter().find_map(|file| request.damaged_files.get(file)) {
+            Some(damage) => damage.clone(),
+            None => match Timeline::from_generation(catalog, generation) {
+                Ok((timeline, state)) => return Ok((timeline, state, skipped)),
+                Err(error) => error.describe_damage().ok_or(error)?,
+            },
+        };
+        skipped.causes.push(damage);
+        skipped.last_task_uid = skipped.last_task_uid.max(last_uid);
+    }
+    skipped.causes.dedup();
+    if !skipped.causes.is_empty() {
+        cause = format!("no generation is intact: {}", skipped.causes.join("; "));
+    }
+    Err(BackupError::Unusable(cause))
 }
 
 /// Gives the recovered tasks their original batches, because the shards apply logged decisions.
@@ -196,11 +316,16 @@ fn recover_decisions(
     Err(BackupError::Unusable(cause + &advice))
 }
 
+/// `last_uid` is the last task that can be restored.
+pub(super) fn format_loss_advice(last_uid: Option<TaskUid>) -> String {
+    last_uid.map_or(String::new(), |uid| {
+        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
+    })
+}
+
 /// `state` has the tasks before the gap.
 fn build_gap_error(state: &TaskState, cause: &str) -> BackupError {
-    let advice = state.last_task_uid().map_or(String::new(), |uid| {
-        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
-    });
+    let advice = format_loss_advice(state.last_task_uid());
     BackupError::Unusable(format!(
         "the backup has a gap at task {}: {cause}{advice}",
         state.next_task_uid()

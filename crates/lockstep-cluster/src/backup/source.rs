@@ -13,7 +13,7 @@ use lockstep_types::{
 
 use super::format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest, MemberList,
-    compute_hash, to_file,
+    WebhookList, compute_hash, to_file,
 };
 use super::held_files::{HeldCheckpoint, HeldFiles, build_unavailable_error};
 use super::index_replay::{ReplayProgress, replay_index_tasks};
@@ -160,11 +160,13 @@ impl BackupSource {
         if !pass_read_barrier(&self.node).await {
             return Err(build_unavailable_error("it reaches no leader"));
         }
+        let log_position = self.node.consensus.get_applied();
         let mut page = self.node.read_state(|state| {
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
+            page.webhooks = Some(WebhookList::from_state(state, log_position));
             page
         });
         page.cluster_id = self.node.endpoint.get_cluster_id();

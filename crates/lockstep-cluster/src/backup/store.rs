@@ -1,6 +1,6 @@
 //! What a backup needs of its storage. All methods block.
 
-use lockstep_types::{IndexFile, SharedBytes};
+use lockstep_types::{Digest, IndexFile, SharedBytes};
 
 use super::BackupError;
 
@@ -25,7 +25,10 @@ pub trait BackupStore: Send + Sync {
     /// Durably removes a record, so that it cannot outlive its files.
     fn remove_record(&self, name: &str) -> Result<(), BackupError>;
 
-    /// Whether `file` needs no new copy.
+    /// Makes later reads and listings come from the storage itself.
+    fn clear_cache(&self) {}
+
+    /// Whether `file` is stored, and its content has the hash.
     fn has_file(&self, file: IndexFile) -> bool;
 
     /// Returns the content of `file` after verifying its hash.
@@ -41,8 +44,13 @@ pub trait BackupStore: Send + Sync {
         partial_name: &str,
     ) -> Result<Box<dyn FileOutput + '_>, BackupError>;
 
-    /// Removes the entries `names` of [`FILES_NAME`]. No output may be open.
-    fn remove_files(&self, names: &[String]) -> Result<(), BackupError>;
+    /// Removes these entries of [`FILES_NAME`], none of which may have an open output.
+    fn remove_files(&self, hashes: &[Digest]) -> Result<(), BackupError>;
+
+    /// Releases what unfinished outputs of these files have stored. None of them may be open.
+    fn abort_uploads(&self, _hashes: &[Digest]) -> Result<(), BackupError> {
+        Ok(())
+    }
 }
 
 /// A file that gets its name only once it is complete and durable.

@@ -1,9 +1,11 @@
 //! The tasks that follow a generation's checkpoint, from its task state and from the archive.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lockstep_tasks::{FIRST_SHARD, MAX_BATCH_TASK_COUNT, RecoveredBatch, TaskState, TaskStatus};
+use lockstep_tasks::{
+    FIRST_SHARD, MAX_BATCH_TASK_COUNT, RecoveredBatch, ShardedBatch, TaskState, TaskStatus,
+};
 use lockstep_types::{
     BatchInput, BatchUid, Checkpoint, EngineError, IndexEngine, IndexOperation, Placement,
     TaskInput, TaskUid, TimestampMicros, VerifiedPayload,
@@ -53,6 +55,17 @@ pub(super) fn describe_failed_replay(task_uid: TaskUid, cause: &str) -> String {
     )
 }
 
+pub(super) fn describe_young_generation(oldest: &Generation) -> String {
+    let uid = oldest.last_task_uid.unwrap_or_default();
+    format!("no generation is old enough: the oldest was taken at task {uid}")
+}
+
+/// Returns the shards that `index_uid` has after `batch`, or had before its deletion by it.
+fn find_placement<'a>(batch: &'a ShardedBatch, index_uid: &str) -> Option<&'a Placement> {
+    let decided = batch.decision.as_ref().and_then(|it| it.placements.get(index_uid)?.as_ref());
+    decided.or(batch.placements.get(index_uid))
+}
+
 /// Yields each task with the engine version of its batch, in order and without a gap.
 #[derive(Clone)]
 pub struct Timeline {
@@ -76,6 +89,11 @@ pub struct Timeline {
     last_task: Option<(TaskUid, TimestampMicros)>,
     /// Whether one checkpoint has every index.
     has_one_shard: bool,
+    /// The shards of the selected index after the tasks that were replayed.
+    placement: Option<Placement>,
+    /// The placements of the selected index that the batches in the generation's task state set, by
+    /// the first task of each.
+    known_placements: BTreeMap<TaskUid, Placement>,
 }
 
 impl Timeline {
@@ -90,13 +108,12 @@ impl Timeline {
             if is_suitable(&generation) {
                 return Self::from_generation(catalog, generation);
             }
-            let uid = generation.last_task_uid.unwrap_or_default();
-            cause = format!("no generation is old enough: the oldest was taken at task {uid}");
+            cause = describe_young_generation(&generation);
         }
         Err(BackupError::Unusable(cause))
     }
 
-    fn from_generation(
+    pub(super) fn from_generation(
         catalog: &BackupCatalog,
         generation: Generation,
     ) -> Result<(Self, TaskState), BackupError> {
@@ -123,6 +140,8 @@ impl Timeline {
             validator: ArchiveValidator::new(&generation, &state),
             is_archive_forked: false,
             has_one_shard: !state.is_sharded(),
+            placement: None,
+            known_placements: BTreeMap::new(),
             corrupt_file_uid: None,
             last_task: generation.last_task_uid.zip(generation.last_enqueued_at),
             generation,
@@ -146,9 +165,14 @@ impl Timeline {
     ) -> Result<Option<Arc<Checkpoint>>, BackupError> {
         let first_uid = self.generation.get_replay_start().0;
         let batches = (first_uid..).map_while(|uid| state.get_replay_batch(uid));
-        let mut placements =
-            batches.filter_map(|it| it.sharded.as_ref()?.placements.get(index_uid));
-        let placement = state.get_placement(index_uid).or(placements.next());
+        let batches = batches.filter_map(|it| Some((it.first_task_uid, it.sharded.as_deref()?)));
+        self.known_placements = (batches.clone())
+            .filter_map(|(uid, batch)| Some((uid, find_placement(batch, index_uid)?.clone())))
+            .collect();
+        let mut placements = batches.filter_map(|(_, batch)| batch.placements.get(index_uid));
+        let first_placement = placements.next();
+        self.placement = first_placement.or(state.get_placement(index_uid)).cloned();
+        let placement = state.get_placement(index_uid).or(first_placement);
         let shard =
             placement.map_or(Some(FIRST_SHARD), Placement::get_only_shard).ok_or_else(|| {
                 BackupError::Unusable(format!(
@@ -162,6 +186,24 @@ impl Timeline {
         self.next_task_uid = self.generation.get_replay_start().1;
         self.known_tasks.retain(|(task, _)| task.replay.uid >= self.next_task_uid);
         Ok(checkpoint)
+    }
+
+    /// The shards that the index of [`Self::replay_index`] had after the replayed tasks, or before its
+    /// skipped deletion. `None` if the cluster had no shards.
+    pub fn get_placement(&self) -> Option<&Placement> {
+        self.placement.as_ref()
+    }
+
+    /// Follows the selected index through the batch of task `uid`, which was the last to be read.
+    fn update_placement(&mut self, uid: TaskUid, index_uid: &str) {
+        let archived = self
+            .archived_batches
+            .front()
+            .filter(|batch| batch.position.task_uid + 1 == uid + batch.outcomes.len() as u64);
+        let archived = archived.and_then(|it| find_placement(it.sharded.as_ref()?, index_uid));
+        if let Some(placement) = archived.or(self.known_placements.get(&uid)) {
+            self.placement = Some(placement.clone());
+        }
     }
 
     /// The uid after the last task that was read.
@@ -244,6 +286,11 @@ impl Timeline {
         }
     }
 
+    /// The first task that has been read, and that the backup does not know to have finished.
+    pub(super) fn get_first_unfinished_uid(&self) -> Option<TaskUid> {
+        self.unfinished_uids.first().copied()
+    }
+
     /// Returns the archived batch that ends with task `uid`, which was the last to be read.
     pub(super) fn take_batch(&mut self, uid: TaskUid) -> Option<RecoveredBatch> {
         self.archived_batches.pop_front_if(|batch| batch.position.task_uid == uid)
@@ -268,7 +315,7 @@ impl Timeline {
         let Some(checkpoint) = checkpoint else { return Ok(()) };
         for (file, mut offset) in engine.set_transfer_target(checkpoint)? {
             let mut skipped_bytes = offset as usize;
-            self.catalog.directory.store.visit_file(file, &mut |chunk| {
+            let copy = self.catalog.directory.store.visit_file(file, &mut |chunk| {
                 let (present, missing) = chunk.split_at(skipped_bytes.min(chunk.len()));
                 skipped_bytes -= present.len();
                 if !missing.is_empty() {
@@ -277,7 +324,8 @@ impl Timeline {
                     report_progress(missing.len() as u64);
                 }
                 Ok(())
-            })?;
+            });
+            copy.map_err(|error| error.attribute_to_file(file))?;
         }
         Ok(engine.install_checkpoint(checkpoint)?)
     }
@@ -337,10 +385,15 @@ impl Timeline {
             input: BatchInput { uid, engine_version: 0, tasks: Vec::new() },
             succeeded_uids: BTreeSet::new(),
         };
-        let mut unmerged_task_count = 0;
+        let (mut unmerged_task_count, mut has_skipped_deletion) = (0, false);
         while let Some((task, engine_version)) = self.read_next_task(*until_task_uid)? {
             let uid = task.replay.uid;
             let mut operation = task.replay.operation.clone();
+            if !has_skipped_deletion {
+                self.update_placement(uid, index_uid);
+            }
+            has_skipped_deletion |= skipped_task_uids.contains(&uid)
+                && matches!(operation, Some(IndexOperation::DeleteIndex { .. }));
             // Before the first skipped task, a replay has the input of the original.
             let follows_skipped_task = skipped_task_uids.range(..uid).next().is_some();
             let status = task.record.as_ref().map(|record| record.status);

@@ -3,6 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use lockstep_types::EngineError;
+
+use super::Engine;
 use super::preparer::Preparer;
 use crate::priority::run_deferrable_job;
 use crate::publisher::VersionPublisher;
@@ -10,6 +13,20 @@ use crate::storage::{CancellationCheck, FileStore, SectionWriter};
 use crate::{IndexView, SegmentView, Version};
 
 const COMPACTION_THREAD_COUNT: usize = 2;
+
+impl Engine {
+    /// Completes the pending merges, and frees what a shard keeps for searches at earlier versions.
+    /// An offline replay calls it regularly, because it outpaces the background work.
+    pub fn compact_offline_copy(&self) -> Result<(), EngineError> {
+        self.components.finished_batches.lock().clear();
+        self.components.publisher.clear_replaced_versions();
+        match self.run_pending_merges(|| ()) {
+            // A merge that lacks disk space or memory only makes the replay slower.
+            Err(EngineError::Io(_)) => Ok(()),
+            result => result,
+        }
+    }
+}
 
 /// Iterates over the segments of `version`, each with the uid of its index.
 fn iterate_segments(version: &Version) -> impl Iterator<Item = (&String, &SegmentView)> {

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use croaring::{Bitmap64, Portable};
-use lockstep_types::{AppliedPosition, BatchUid, TaskUid, TimestampMicros};
+use lockstep_types::{ApiError, AppliedPosition, BatchResult, BatchUid, TaskUid, TimestampMicros};
 
-use super::batching::start_batch;
+use super::batching::{finish_batch, push_batch, start_batch};
 use super::retention::{release_batches, release_payload, retain_payload, set_voters};
 use crate::{
-    ApiKey, ReplayBatch, ReplayTask, Task, TaskFilter, TaskOperation, TaskState, TaskStatus,
-    TaskSummary,
+    ApiKey, MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask, Task, TaskFilter, TaskOperation,
+    TaskState, TaskStatus, TaskSummary, Webhook,
 };
 
 fn derive_summary(replay: &ReplayTask, record: Option<&Task>) -> Option<TaskSummary> {
@@ -74,6 +74,41 @@ impl TaskState {
         self.write_queue.close_writes(&request_ids);
         set_voters(self, Vec::new(), None);
         release_batches(self, checkpoint);
+    }
+
+    /// Starts a batch of unbatched tasks below `end_uid`, which ends with the task that reaches
+    /// `max_payload_bytes`. Has no effect without such a task, or if tasks need decisions.
+    pub fn start_recovered_batch(
+        &mut self,
+        end_uid: TaskUid,
+        max_payload_bytes: u64,
+        timestamp: TimestampMicros,
+    ) {
+        let tasks = self.get_replay_tasks_from(self.header.next_unbatched_task_uid);
+        let mut tasks = tasks.take(MAX_BATCH_TASK_COUNT as usize).peekable();
+        let Some(version) = tasks.peek().map(|task| task.engine_version) else { return };
+        let mut payload_bytes = 0;
+        let tasks = tasks.take_while(|task| {
+            let has_room = payload_bytes < max_payload_bytes;
+            payload_bytes += task.payload.map_or(0, |payload| payload.size_bytes);
+            has_room && task.uid < end_uid && task.engine_version == version
+        });
+        if let Some(last_uid) = tasks.last().map(|task| task.uid)
+            && !self.uses_decisions()
+        {
+            let log_index = self.get_last_referenced_position().index;
+            let version = version.unwrap_or(self.cluster_version());
+            push_batch(self, last_uid, log_index, timestamp, version, None);
+        }
+    }
+
+    /// Finishes the next unfinished batch, which a restore has applied.
+    pub fn finish_recovered_batch(
+        &mut self,
+        result: BatchResult,
+        timestamp: TimestampMicros,
+    ) -> Result<(), ApiError> {
+        finish_batch(self, result, timestamp)
     }
 
     /// Batches every remaining task, then continues the numbering at `next_task_uid`.
@@ -178,6 +213,13 @@ impl TaskState {
         }
         // The restored cluster may use the terms of the archive again.
         self.replay_tasks.insert(replay.uid, ReplayTask { arrival: None, ..replay });
+    }
+
+    pub fn replace_webhooks(&mut self, webhooks: Vec<Webhook>) {
+        for id in Vec::from_iter(self.webhooks.keys().copied()) {
+            self.webhooks.remove(&id);
+        }
+        webhooks.into_iter().for_each(|webhook| self.webhooks.insert(webhook.id, webhook));
     }
 
     pub fn replace_api_keys(&mut self, keys: Vec<ApiKey>) {

@@ -3,15 +3,13 @@
 //! Each shard applies a batch from its logged decision, so a recovery keeps every decided batch as it
 //! is. It aborts the undecided tasks, none of which was acknowledged in the recovered history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use lockstep_types::{
-    ApiError, AppliedPosition, BatchResult, BatchUid, ErrorCode, ShardId, TaskOutcome, TaskUid,
-};
+use lockstep_types::{ApiError, AppliedPosition, BatchResult, ErrorCode, TaskOutcome, TaskUid};
 
 use super::batching::{finish_batch, push_batch};
 use super::decisions::{record_decision, suspend_shard};
-use super::retention::{rebuild_retained_payloads, release_payload};
+use super::retention::release_payload;
 use crate::{PendingSplit, ShardedBatch, TaskState};
 
 /// A finished batch from an archive, without its tasks.
@@ -93,15 +91,6 @@ impl TaskState {
             (task.split, task.client_key, task.unavailable_shard) = (None, None, Some(target));
             self.idempotency.record_abort(task_uid, task.enqueued_at, target);
         }
-    }
-
-    /// Makes the floor of each shard its checkpoint in a backup, which lacks the earlier payloads.
-    pub fn reset_shard_floors(&mut self, checkpoints: BTreeMap<ShardId, BatchUid>) {
-        let retention = &mut self.header.retention;
-        let lowest_floor = retention.floor.map(|floor| floor.batch_uid);
-        retention.shard_floors = checkpoints;
-        retention.shard_floors.retain(|_, floor| Some(*floor) > lowest_floor);
-        rebuild_retained_payloads(self);
     }
 
     /// Drops the payloads of the tasks that no shard applies, which a recovery need not find.

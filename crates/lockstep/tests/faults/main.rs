@@ -29,6 +29,7 @@ mod read_routing;
 mod rejoining;
 mod replica_faults;
 mod restore_checks;
+mod restore_resources;
 mod retention;
 mod s3_backups;
 mod safe_to_stop;

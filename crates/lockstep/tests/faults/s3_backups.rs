@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lockstep_verify::{Cluster, Method, reserve_address, wait_until};
+use lockstep_verify::{Client, Cluster, Method, reserve_address, wait_until};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,10 +25,16 @@ const CREDENTIALS: [(&str, &str); 2] =
     [("AWS_ACCESS_KEY_ID", "test-key-id"), ("AWS_SECRET_ACCESS_KEY", "test-secret-key")];
 
 /// Counts the bytes toward the server, and resets each connection that sends beyond `max_bytes`.
+#[derive(Default)]
 struct Link {
     sent_bytes: AtomicU64,
     max_bytes: AtomicU64,
     reset_count: AtomicU64,
+    /// The time that each connection needs to send a byte.
+    nanos_per_byte: AtomicU64,
+    /// Whether requests that delete objects are delayed, and whether one has been.
+    holds_deletions: AtomicBool,
+    has_held_deletion: AtomicBool,
 }
 
 struct S3Server {
@@ -49,6 +56,14 @@ async fn forward_connection(mut client: TcpStream, address: SocketAddr, link: &L
             if link.sent_bytes.load(SeqCst) > link.max_bytes.load(SeqCst) {
                 link.reset_count.fetch_add(1, SeqCst);
                 break;
+            }
+            let is_deletion = buffer[..length].starts_with(b"POST /backups?delete");
+            while is_deletion && link.holds_deletions.load(SeqCst) {
+                link.has_held_deletion.store(true, SeqCst);
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            if let nanos @ 1.. = link.nanos_per_byte.load(SeqCst) {
+                tokio::time::sleep(Duration::from_nanos(nanos * length as u64)).await;
             }
             link.sent_bytes.fetch_add(length as u64, SeqCst);
             server_writer.write_all(&buffer[..length]).await?;
@@ -94,8 +109,7 @@ async fn start_s3_server() -> Result<S3Server> {
 
     let endpoint = ("AWS_ENDPOINT_URL".to_owned(), format!("http://{}", proxy.local_addr()?));
     let credentials = CREDENTIALS.map(|(name, value)| (name.to_owned(), value.to_owned()));
-    let link =
-        Arc::new(Link { sent_bytes: 0.into(), max_bytes: u64::MAX.into(), reset_count: 0.into() });
+    let link = Arc::new(Link { max_bytes: u64::MAX.into(), ..Link::default() });
     let proxy_link = link.clone();
     tokio::spawn(async move {
         while let Ok((client, _)) = proxy.accept().await {
@@ -156,6 +170,16 @@ impl S3Server {
     }
 }
 
+/// Adds part 0 with a payload of over `padding_bytes`.
+async fn add_padded_part(client: &Client, padding_bytes: u64) -> Result<()> {
+    let body = format!("[{}{}]", " ".repeat(padding_bytes as usize), generate_parts(0..1)[0]);
+    let request = reqwest::Client::new().post(format!("{}{DOCUMENTS_PATH}", client.url)).body(body);
+    let request = request.bearer_auth(MASTER_KEY).header("Content-Type", "application/json");
+    let task: Value = request.send().await?.error_for_status()?.json().await?;
+    let uid = task["taskUid"].as_u64().context("the response has no `taskUid`")?;
+    client.wait_for_task(uid).await.map(drop)
+}
+
 async fn restore_cluster(cluster: &mut Cluster, arguments: &[&str]) -> Result<()> {
     cluster.wipe_disk(0)?;
     run_on_data_directory(cluster, 0, &[&["restore", TARGET], arguments].concat()).await?;
@@ -210,14 +234,7 @@ async fn killed_upload_resumes_and_a_corrupt_object_fails_the_restore() -> Resul
     // Without a checkpoint, the one large file of the backup is the payload.
     let mut cluster = server.start_cluster("3600000").await?;
     let (client, url) = (cluster.get_client(0), cluster.get_client(0).url);
-    let padding = " ".repeat(PAYLOAD_BYTES as usize);
-    let body = format!("[{padding}{}]", generate_parts(0..1)[0]);
-    let request = reqwest::Client::new().post(format!("{url}{DOCUMENTS_PATH}")).body(body);
-    let request = request.bearer_auth(MASTER_KEY).header("Content-Type", "application/json");
-    let task: Value = request.send().await?.error_for_status()?.json().await?;
-    client
-        .wait_for_task(task["taskUid"].as_u64().context("the response has no `taskUid`")?)
-        .await?;
+    add_padded_part(&client, PAYLOAD_BYTES).await?;
 
     let mut backup = server.spawn_backup(&url, &[])?;
     server.interrupt_link(PAYLOAD_BYTES * 3 / 4).await?;
@@ -264,5 +281,111 @@ async fn old_generations_are_deleted_unless_a_restore_reads_them() -> Result<()>
     assert!(listings[2].iter().any(|file| !listings[3].contains(file)), "{listings:?}");
     restore_cluster(&mut cluster, &[]).await?;
     assert_eq!(read_ids(&cluster.get_client(0)).await?, [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn archive_continues_while_old_generations_are_deleted() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("200").await?;
+    let client = cluster.get_client(0);
+    add_parts(&cluster, 0, 0..1).await?;
+    cluster.run_command(&["backup", TARGET, "--url", &client.url]).await?;
+    add_parts(&cluster, 0, 1..2).await?;
+    server.link.holds_deletions.store(true, SeqCst);
+    let flags = ["--follow", "--keep-generations=1", "--generation-interval=1"];
+    let mut follower = server.spawn_backup(&client.url, &flags)?;
+    wait_until("the pruning has begun", async || {
+        ensure!(server.link.has_held_deletion.load(SeqCst));
+        Ok(())
+    })
+    .await?;
+    let generations = server.list_objects("generations").await?;
+    // The payload of this task is a file.
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(2..900)).await?;
+    wait_for_archive(&cluster).await?;
+    assert_eq!(server.list_objects("generations").await?, generations);
+    follower.kill().await?;
+    server.link.holds_deletions.store(false, SeqCst);
+    restore_cluster(&mut cluster, &[]).await?;
+    assert_eq!(read_ids(&client).await?, Vec::from_iter(0..900));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn generation_record_that_appears_late_costs_the_newest_no_file() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("200").await?;
+    let client = cluster.get_client(0);
+    add_parts(&cluster, 0, 0..1).await?;
+    let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+    wait_for_archive(&cluster).await?;
+    wait_for_archive(&cluster).await?;
+    // The effect of a request that completes after its timeout, when the listing is cached again.
+    let [first_url, second_url] =
+        [1, 2].map(|it| format!("{}/generations/{it:020}", server.filer_url));
+    let record = reqwest::get(first_url).await?.error_for_status()?.bytes().await?;
+    reqwest::Client::new()
+        .put(&second_url)
+        .body(record.clone())
+        .send()
+        .await?
+        .error_for_status()?;
+    // Pruning ends by removing this.
+    let upload_url = format!("{}/uploads/{}", server.filer_url, "0".repeat(64));
+    reqwest::Client::new().put(upload_url).body("x").send().await?.error_for_status()?;
+
+    // A restored index causes a generation.
+    cluster
+        .run_command(&["restore-index", TARGET, "--index=catalog", "--url", &client.url])
+        .await?;
+    wait_until("the pruning has ended", async || {
+        ensure!(server.list_objects("uploads").await?.is_empty());
+        Ok(())
+    })
+    .await?;
+    follower.kill().await?;
+    cluster.wipe_disk(0)?;
+    let output = run_on_data_directory(&cluster, 0, &["restore", TARGET]).await?;
+    assert!(!output.contains("damaged"), "{output}");
+    cluster.verify_convergence().await?;
+    assert_eq!(read_ids(&client).await?, [0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn next_generation_replaces_a_damaged_object() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("3600000").await?;
+    let client = cluster.get_client(0);
+    add_padded_part(&client, 1 << 20).await?;
+    cluster.run_command(&["backup", TARGET, "--url", &client.url]).await?;
+    for (name, size) in server.list_objects("files").await? {
+        let request = reqwest::Client::new().put(format!("{}/files/{name}", server.filer_url));
+        request.body(vec![b'x'; size as usize]).send().await?.error_for_status()?;
+    }
+    cluster.run_command(&["backup", TARGET, "--url", &client.url]).await?;
+    restore_cluster(&mut cluster, &[]).await?;
+    assert_eq!(read_ids(&client).await?, [0]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn upload_that_takes_over_30_seconds_is_sent_once() -> Result<()> {
+    const PAYLOAD_BYTES: u64 = 8_000_000;
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("3600000").await?;
+    let client = cluster.get_client(0);
+    add_padded_part(&client, PAYLOAD_BYTES).await?;
+    server.link.nanos_per_byte.store(32_000_000_000 / PAYLOAD_BYTES, SeqCst);
+    cluster.run_command(&["backup", TARGET, "--url", &client.url]).await?;
+    let sent_bytes = server.link.sent_bytes.load(SeqCst);
+    assert!(sent_bytes < PAYLOAD_BYTES * 11 / 10, "the backup sent {sent_bytes} bytes");
+    restore_cluster(&mut cluster, &[]).await?;
+    assert_eq!(read_ids(&client).await?, [0]);
     Ok(())
 }

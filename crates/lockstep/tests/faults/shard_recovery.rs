@@ -64,6 +64,8 @@ async fn restore_cluster(cluster: &mut Cluster, member: usize, flags: &[&str]) -
     let command = [&["restore", &path], flags].concat();
     let output = run_on_data_directory(cluster, 0, &command).await?;
     ensure!(output.contains("shard 1: n3, n4, n5"), "{output}");
+    let payload_bytes: u64 = cluster.list_files(0, "payloads").iter().map(|(_, size)| size).sum();
+    ensure!(payload_bytes < 10_000, "the voter stores {payload_bytes} bytes of payloads");
     let output = run_on_data_directory(cluster, member, &command).await?;
     ensure!(output.contains("index of shard 1"), "{output}");
     Ok(())
@@ -148,4 +150,34 @@ async fn one_survivor_of_each_shard_recovers_the_cluster() -> Result<()> {
     }
     recover_member(&["--last-task", &last_uid]).await?;
     verify_content(&mut cluster, &content).await
+}
+
+#[tokio::test]
+async fn undone_deletion_returns_an_index_to_its_shard() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    write_documents(&cluster, 0).await?;
+    add_shard(&mut cluster).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let create_index = async |uid: &str, shard: u64| {
+        client.run_task(Method::POST, "/indexes", &json!({"uid": uid, "shards": [shard]})).await
+    };
+    let _follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    // Only the archive has these.
+    create_index("later", 1).await?;
+    create_index("recreated", 0).await?;
+    for (uid, shard) in [("kept", 0), ("moved", 1), ("later", 1), ("recreated", 0)] {
+        let deletion_uid =
+            client.run_task(Method::DELETE, &format!("/indexes/{uid}"), &json!({})).await?;
+        let mut skipped = format!("--skip-task={deletion_uid}");
+        if uid == "recreated" {
+            skipped += &format!(",{}", create_index(uid, 1).await?);
+        }
+        wait_for_archive(&cluster).await?;
+        let command = ["restore-index", &path, "--url", &client.url, "--index", uid, &skipped];
+        cluster.run_command(&command).await?;
+        let stats = client.get_json(&format!("/indexes/{uid}/stats")).await?;
+        assert_eq!(stats["shards"], json!([shard]), "{uid}");
+    }
+    Ok(())
 }

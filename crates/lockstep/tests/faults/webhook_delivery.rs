@@ -8,6 +8,7 @@ use crate::catalog::*;
 use crate::create_options;
 use crate::disaster_recovery::run_on_data_directory;
 use crate::forked_history::add_parts;
+use crate::undo::{get_backup_path, spawn_follower, wait_for_archive};
 use crate::webhook_receiver::{ALLOW_LOOPBACK, Receiver};
 
 #[tokio::test]
@@ -56,5 +57,40 @@ async fn restored_copy_sends_only_its_own_tasks() -> Result<()> {
     let uid = add_parts(&cluster, 0, 3..4).await?;
     receiver.wait_for_task(uid, 204).await?;
     assert_eq!(receiver.list_acknowledged_uids(), [uid].into());
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_has_the_newest_webhooks_and_a_separate_copy_has_none() -> Result<()> {
+    let mut cluster =
+        Cluster::start(create_options().with_node_count(1).with_arguments(&[ALLOW_LOOPBACK]))
+            .await?;
+    let (client, receiver) = (cluster.get_client(0), Receiver::start("127.0.0.1").await?);
+    let build_headers = |token: &str| json!({"X-Token": token});
+    let deleted_path = receiver.register_webhook(&client, build_headers("deleted")).await?;
+    let changed_path = receiver.register_webhook(&client, build_headers("old")).await?;
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    client.build_request(Method::DELETE, &deleted_path).send().await?.error_for_status()?;
+    let change = json!({"headers": build_headers("changed")});
+    client.send_json(Method::PATCH, &changed_path, &change).await?.into_success()?;
+    receiver.register_webhook(&client, build_headers("created")).await?;
+    let expected = client.get_json("/webhooks").await?["results"].take();
+    assert!(expected.to_string().contains("changed"), "{expected}");
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+
+    let path = get_backup_path(&cluster);
+    let list_definitions = |webhooks: &serde_json::Value| {
+        let webhooks = webhooks.as_array().into_iter().flatten();
+        Vec::from_iter(webhooks.map(|it| (it["uuid"].clone(), it["headers"].clone())))
+    };
+    for (flags, expected) in [(&[][..], expected), (&["--separate-cluster"], json!([]))] {
+        cluster.wipe_disk(0)?;
+        run_on_data_directory(&cluster, 0, &[&["restore", &path], flags].concat()).await?;
+        cluster.verify_convergence().await?;
+        let actual = client.get_json("/webhooks").await?["results"].take();
+        assert_eq!(list_definitions(&actual), list_definitions(&expected));
+    }
     Ok(())
 }

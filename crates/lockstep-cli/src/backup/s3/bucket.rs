@@ -1,21 +1,27 @@
 //! Requests to the objects below one `s3://bucket/prefix`.
 
 use std::io;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use lockstep_cluster::backup::BackupError;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+    ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    UpdateVersion,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
+use super::upload_timeout::{RESPONSE_TIMEOUT, UploadTimeout};
+
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Replaces the library's timeout of a whole request, which a slow link exceeds.
+const TOTAL_TIMEOUT: &str = "7days";
 
 /// Runs the requests, because their callers block, some of them on the thread of another runtime.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -40,7 +46,11 @@ pub struct Object {
 
 #[derive(Clone)]
 pub struct Bucket {
+    /// For requests without a large body. Each fails after [`RESPONSE_TIMEOUT`] without progress.
     pub client: AmazonS3,
+    /// Has no read timeout, because that would include the time to send the body.
+    upload_client: AmazonS3,
+    upload_timeout: Arc<UploadTimeout>,
     prefix: Path,
     url: String,
 }
@@ -52,7 +62,14 @@ impl Bucket {
         // Only an `AWS_ENDPOINT_URL` that begins with `http:` is without TLS.
         let builder = AmazonS3Builder::from_env().with_allow_http(true).with_retry(retry);
         let url = format!("s3://{bucket_name}/{prefix}").trim_end_matches('/').to_owned();
-        Ok(Self { client: builder.with_bucket_name(bucket_name).build()?, prefix, url })
+        let builder = (builder.with_bucket_name(bucket_name))
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), TOTAL_TIMEOUT);
+        let upload_client = builder.clone().build()?;
+        let read_timeout = format!("{}s", RESPONSE_TIMEOUT.as_secs());
+        let client = builder
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout)
+            .build()?;
+        Ok(Self { client, upload_client, upload_timeout: Arc::default(), prefix, url })
     }
 
     pub fn format_url(&self, name: &str) -> String {
@@ -113,8 +130,22 @@ impl Bucket {
 
     pub fn write_object(&self, name: &str, content: PutPayload) -> Result<(), BackupError> {
         self.run_request(name, async |bucket, path| {
-            bucket.client.put(&path, content).await.map(drop)
+            let (byte_count, request) =
+                (content.content_length(), bucket.upload_client.put(&path, content));
+            bucket.upload_timeout.run_request(byte_count, request).await.map(drop)
         })
+    }
+
+    pub async fn write_part(
+        &self,
+        path: &Path,
+        upload_id: &String,
+        part_index: usize,
+        content: Bytes,
+    ) -> object_store::Result<PartId> {
+        let byte_count = content.len();
+        let request = self.upload_client.put_part(path, upload_id, part_index, content.into());
+        self.upload_timeout.run_request(byte_count, request).await
     }
 
     /// Writes `name` unless it differs from `previous`, and returns `None` if it does. So a request that
@@ -130,7 +161,8 @@ impl Bucket {
             PutMode::Update(UpdateVersion { e_tag: previous.tag.clone(), version: None })
         });
         self.run_request(name, async |bucket, path| {
-            match bucket.client.put_opts(&path, content.clone().into(), mode.into()).await {
+            let request = bucket.upload_client.put_opts(&path, content.clone().into(), mode.into());
+            match bucket.upload_timeout.run_request(content.len(), request).await {
                 Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
                 result => Ok(Some(Object { content, tag: result?.e_tag })),
             }
@@ -163,5 +195,13 @@ impl Bucket {
 
     pub fn remove_object(&self, name: &str) -> Result<(), BackupError> {
         self.run_request(name, async |bucket, path| bucket.client.delete(&path).await)
+    }
+
+    /// Removes the objects `names` directly below `parent`, many with each request.
+    pub fn remove_objects(&self, parent: &str, names: Vec<String>) -> Result<(), BackupError> {
+        self.run_request(parent, async |bucket, parent| {
+            let paths = futures::stream::iter(names).map(move |name| Ok(parent.clone().join(name)));
+            bucket.client.delete_stream(paths.boxed()).map_ok(drop).try_collect().await
+        })
     }
 }

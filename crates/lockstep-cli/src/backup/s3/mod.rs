@@ -4,6 +4,7 @@ mod bucket;
 mod locks;
 mod store;
 mod upload;
+mod upload_timeout;
 
 pub use bucket::Bucket;
 pub use locks::{WriterLease, has_readers, lock_for_reading};

@@ -5,9 +5,9 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use lockstep_cluster::backup::{
-    BackupError, BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name,
+    ARCHIVE_NAME, BackupError, BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name,
 };
-use lockstep_types::{IndexFile, SharedBytes};
+use lockstep_types::{Digest, IndexFile, SharedBytes};
 use object_store::ObjectStoreExt;
 
 use super::bucket::{Bucket, Object, wait_for_request};
@@ -19,11 +19,37 @@ const MAX_CONCURRENT_RANGE_COUNT: usize = 8;
 const MAX_CACHED_RECORD_COUNT: usize = 32;
 
 /// What the writer, which nobody else changes anything for, has last read or written. With it an idle
-/// `--follow` sends no request but its renewals.
+/// `--follow` sends no request but its renewals. It is never locked during a request, so that no thread
+/// waits for the requests of another.
 #[derive(Default)]
 struct Cache {
     records: HashMap<String, Option<Object>>,
     listings: HashMap<String, Vec<String>>,
+    /// Rises after each write. A read that overlaps one may be outdated, and is not cached.
+    change_count: u64,
+}
+
+impl Cache {
+    fn insert_record(&mut self, name: &str, object: Option<Object>) {
+        if self.records.len() >= MAX_CACHED_RECORD_COUNT {
+            self.records.clear();
+        }
+        self.records.insert(name.to_owned(), object);
+    }
+
+    /// Call this after each request that may have changed `name`. `object` is its content, if known.
+    fn record_change(&mut self, name: &str, object: Option<Object>) {
+        self.change_count += 1;
+        let (parent, entry) = name.rsplit_once('/').unwrap_or(("", name));
+        let is_listed = self.listings.get(parent).is_some_and(|it| it.iter().any(|it| it == entry));
+        if !is_listed || object.is_none() {
+            self.listings.remove(parent);
+        }
+        match object {
+            Some(_) => self.insert_record(name, object),
+            None => drop(self.records.remove(name)),
+        }
+    }
 }
 
 pub struct BucketStore {
@@ -44,18 +70,28 @@ impl BucketStore {
     }
 
     fn read_object(&self, name: &str) -> Result<Option<Object>, BackupError> {
-        let records = &mut self.cache.lock().unwrap().records;
-        if let Some(object) = records.get(name) {
-            return Ok(object.clone());
-        }
+        let change_count = {
+            let cache = self.cache.lock().unwrap();
+            if let Some(object) = cache.records.get(name) {
+                return Ok(object.clone());
+            }
+            cache.change_count
+        };
         let object = self.bucket.read_object(name)?;
-        if records.len() >= MAX_CACHED_RECORD_COUNT {
-            records.clear();
-        }
-        if self.lease.is_some() {
-            records.insert(name.to_owned(), object.clone());
+        let mut cache = self.cache.lock().unwrap();
+        if self.is_cached(name) && cache.change_count == change_count {
+            cache.insert_record(name, object.clone());
         }
         Ok(object)
+    }
+
+    fn read_size(&self, file: IndexFile) -> Result<u64, BackupError> {
+        Ok(self.bucket.read_metadata(&format_file_name(file))?.size)
+    }
+
+    /// Whether reads of `name` are repeated often enough to be cached.
+    fn is_cached(&self, name: &str) -> bool {
+        self.lease.is_some() && !name.starts_with(ARCHIVE_NAME) && name != FILES_NAME
     }
 }
 
@@ -65,14 +101,19 @@ impl BackupStore for BucketStore {
     }
 
     fn list_entries(&self, name: &str) -> Result<Vec<String>, BackupError> {
-        if self.lease.is_none() || name == FILES_NAME {
-            return self.bucket.list_names(name);
+        let change_count = {
+            let cache = self.cache.lock().unwrap();
+            if let Some(names) = cache.listings.get(name) {
+                return Ok(names.clone());
+            }
+            cache.change_count
+        };
+        let names = self.bucket.list_names(name)?;
+        let mut cache = self.cache.lock().unwrap();
+        if self.is_cached(name) && cache.change_count == change_count {
+            cache.listings.insert(name.to_owned(), names.clone());
         }
-        let listings = &mut self.cache.lock().unwrap().listings;
-        if !listings.contains_key(name) {
-            listings.insert(name.to_owned(), self.bucket.list_names(name)?);
-        }
-        Ok(listings[name].clone())
+        Ok(names)
     }
 
     fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>, BackupError> {
@@ -82,31 +123,29 @@ impl BackupStore for BucketStore {
     fn write_record(&self, name: &str, bytes: Vec<u8>) -> Result<(), BackupError> {
         let previous = self.read_object(name)?;
         self.check_lease()?;
-        let cache = &mut *self.cache.lock().unwrap();
-        cache.records.remove(name);
-        if previous.is_none() {
-            cache.listings.clear();
-        }
-        let object = self.bucket.replace_object(name, previous.as_ref(), bytes.into())?;
-        let object = object.ok_or_else(|| BackupError::Io {
+        let result = self.bucket.replace_object(name, previous.as_ref(), bytes.into());
+        self.cache.lock().unwrap().record_change(name, result.as_ref().ok().cloned().flatten());
+        result?.map(drop).ok_or_else(|| BackupError::Io {
             path: self.bucket.format_url(name).into(),
             source: io::Error::other("a delayed write has changed the object"),
-        })?;
-        cache.records.insert(name.to_owned(), Some(object));
-        Ok(())
+        })
     }
 
     fn remove_record(&self, name: &str) -> Result<(), BackupError> {
         self.check_lease()?;
-        let cache = &mut *self.cache.lock().unwrap();
-        *cache = Cache::default();
-        self.bucket.remove_object(name)
+        let result = self.bucket.remove_object(name);
+        self.cache.lock().unwrap().record_change(name, None);
+        result
     }
 
-    /// The server keeps its own checksums, and reading each file back would double the traffic.
+    fn clear_cache(&self) {
+        let mut cache = self.cache.lock().unwrap();
+        *cache = Cache { change_count: cache.change_count + 1, ..Cache::default() };
+    }
+
     fn has_file(&self, file: IndexFile) -> bool {
-        let metadata = self.bucket.read_metadata(&format_file_name(file));
-        metadata.is_ok_and(|metadata| metadata.size == file.size_bytes)
+        self.read_size(file).is_ok_and(|size_bytes| size_bytes == file.size_bytes)
+            && self.visit_file(file, &mut |_| Ok(())).is_ok()
     }
 
     fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
@@ -130,7 +169,15 @@ impl BackupStore for BucketStore {
             VecDeque::from_iter(new_requests.by_ref().take(MAX_CONCURRENT_RANGE_COUNT));
         let mut hasher = blake3::Hasher::new();
         while let Some(request) = requests.pop_front() {
-            let chunk = wait_for_request(request)?;
+            // A range after the end of a truncated object is an error of the request.
+            let chunk = wait_for_request(request).map_err(|error| {
+                let is_truncated = self.read_size(file).is_ok_and(|size| size < file.size_bytes);
+                if is_truncated {
+                    BackupError::Corrupt(self.bucket.format_url(&name))
+                } else {
+                    error
+                }
+            })?;
             requests.extend(new_requests.next());
             hasher.update(&chunk);
             if requests.is_empty() && hasher.finalize() != file.hash.0 {
@@ -149,12 +196,13 @@ impl BackupStore for BucketStore {
         Ok(Box::new(Upload::start_upload(&self.bucket, file)?))
     }
 
-    fn remove_files(&self, names: &[String]) -> Result<(), BackupError> {
-        for name in names {
-            self.check_lease()?;
-            self.bucket.remove_object(&format!("{FILES_NAME}/{name}"))?;
-        }
+    fn remove_files(&self, hashes: &[Digest]) -> Result<(), BackupError> {
         self.check_lease()?;
-        abort_uploads(&self.bucket)
+        self.bucket.remove_objects(FILES_NAME, hashes.iter().map(Digest::to_string).collect())
+    }
+
+    fn abort_uploads(&self, hashes: &[Digest]) -> Result<(), BackupError> {
+        self.check_lease()?;
+        abort_uploads(&self.bucket, hashes)
     }
 }

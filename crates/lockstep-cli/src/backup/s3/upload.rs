@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 
 use bytes::Bytes;
 use lockstep_cluster::backup::{BackupCatalog, BackupError, FILES_NAME, FileOutput};
-use lockstep_types::IndexFile;
+use lockstep_types::{Digest, IndexFile};
 use object_store::multipart::{MultipartStore, PartId};
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +52,9 @@ fn read_progress(bucket: &Bucket, name: &str) -> Result<Option<Progress>, Backup
     Ok(bucket.read_object(name)?.and_then(|object| serde_json::from_slice(&object.content).ok()))
 }
 
-/// Releases the parts of every unfinished upload, for which the server charges.
-pub fn abort_uploads(bucket: &Bucket) -> Result<(), BackupError> {
-    for hash in bucket.list_names(UPLOADS_NAME)? {
+/// Releases the parts of the unfinished uploads `hashes`, for which the server charges.
+pub fn abort_uploads(bucket: &Bucket, hashes: &[Digest]) -> Result<(), BackupError> {
+    for hash in hashes {
         let name = format!("{UPLOADS_NAME}/{hash}");
         if let Some(Progress { upload_id, .. }) = read_progress(bucket, &name)? {
             let result = bucket
@@ -116,8 +116,7 @@ impl<'a> Upload<'a> {
         self.requests.push_back(self.bucket.start_request(
             &self.file_name,
             async move |bucket, path| {
-                let part =
-                    bucket.client.put_part(&path, &upload_id, part_index, content.into()).await?;
+                let part = bucket.write_part(&path, &upload_id, part_index, content).await?;
                 Ok((part_index, StoredPart { hash, content_id: part.content_id }))
             },
         ));
