@@ -19,6 +19,7 @@ use crate::{
 
 pub(crate) struct FilterSegment {
     segment: SegmentView,
+    /// That of `segment`, with the `priceListFormat` of the index.
     schema: Arc<Schema>,
 }
 
@@ -94,5 +95,12 @@ fn build_segment(
     });
     let builder =
         SegmentBuilder { schema: &schema, primary_key, ..SegmentBuilder::new(files, index) };
-    Ok(FilterSegment { segment: builder.build_segment(&ListSource(documents))?, schema })
+    let segment = builder.build_segment(&ListSource(documents))?;
+    let schema = match index.settings().price_list_format.clone() {
+        None => schema,
+        price_list_format => {
+            schema.with_settings(Settings { price_list_format, ..schema.settings.clone() })
+        }
+    };
+    Ok(FilterSegment { segment, schema })
 }

@@ -32,6 +32,8 @@ pub struct Version {
     pub position: Option<AppliedPosition>,
     pub indexes: IndexTable,
     pub changes: ChangeLog,
+    /// The uids that have named an index with `priceListIndex`, and later one without it or none.
+    pub(crate) former_catalog_uids: Arc<BTreeSet<String>>,
     /// `None` in an unsharded cluster.
     pub(crate) shards: Option<Arc<ShardState>>,
     /// That of the last batch, or of the one being applied.

@@ -1,9 +1,11 @@
 //! Any read of documents, for a caller that routes it.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use itertools::Either;
 use lockstep_index::Version;
+use lockstep_index::filter::Filter;
 use lockstep_types::{ApiError, ShardId, WorkContext};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,29 @@ impl ReadRequest {
     pub fn is_local(&self, version: &Version) -> bool {
         (version.get_shard())
             .is_none_or(|own| self.list_shards(version).iter().all(|it| *it == own))
+    }
+
+    /// Makes the filters on a price index of `version` compare list ids exactly. Call it on the node
+    /// that has parsed the request.
+    pub fn resolve_list_ids(&mut self, version: &Version) {
+        let resolve_filter = |index_uid: &str, filter: &mut Option<Filter>| {
+            if let Some(filter) = filter
+                && let Some(index) = version.indexes.get(index_uid)
+                && let Cow::Owned(resolved) = filter.resolve_list_ids(index.settings())
+            {
+                *filter = resolved;
+            }
+        };
+        match self {
+            Self::Search { index_uid, request } => resolve_filter(index_uid, &mut request.filter),
+            Self::MultiSearch(request) => (request.queries.iter_mut())
+                .for_each(|query| resolve_filter(&query.index_uid, &mut query.request.filter)),
+            Self::FacetSearch { index_uid, request } => {
+                resolve_filter(index_uid, &mut request.search.filter)
+            }
+            Self::Fetch { index_uid, request } => resolve_filter(index_uid, &mut request.filter),
+            Self::Document { .. } => {}
+        }
     }
 
     /// Returns the shards that have the documents. A missing index has none.

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
+use lockstep_index::PriceListFormat;
+use lockstep_ingest::document::normalize_attribute_name;
 use lockstep_ingest::payload::{WriteContext, split_type_suffix};
 
 use super::ImportOptions;
@@ -10,10 +12,6 @@ use super::column_types::infer_column_types;
 use super::rows::{ReadOptions, Rows};
 use super::source::Source;
 use super::stored_index::{PAGE_LENGTH, StoredIndex};
-
-fn normalize_name(name: &str) -> String {
-    name.to_lowercase().replace([' ', '_', '-'], "")
-}
 
 /// Reads the rows with `--map` applied, and assigns their ids. A column that differs from one
 /// attribute only in case or separators takes its name, and in an update an untyped column takes
@@ -55,11 +53,16 @@ pub(super) async fn read_matched_rows(
             "--map {column}={label}: the file has no column `{column}`, only {names:?}"
         );
     }
-    if let Some(index) = index
-        && match_columns(&names, index, options.update, &mut read_options)?
-    {
-        drop(rows);
-        rows = Rows::read(source, &read_options)?;
+    if let Some(index) = index {
+        let has_matches = match_columns(&names, index, options.update, &mut read_options)?;
+        read_options.price_list_format.clone_from(&index.price_list_format);
+        if index.price_list_format.is_some() && source.is_csv() {
+            type_amount_columns(&names, &mut read_options);
+        }
+        if has_matches || index.price_list_format.is_some() {
+            drop(rows);
+            rows = Rows::read(source, &read_options)?;
+        }
     }
 
     let read_again = |rows: Rows, source: &Source, read_options: &ReadOptions| {
@@ -108,6 +111,17 @@ pub(super) async fn read_matched_rows(
     Ok(rows)
 }
 
+/// Gives the type `:number` to those of `columns` that become the amounts of price rows.
+fn type_amount_columns(columns: &BTreeSet<&str>, options: &mut ReadOptions) {
+    for &column in columns {
+        let label = options.renamed_columns.get(column).map_or(column, String::as_str);
+        let (attribute, _) = split_type_suffix(label);
+        if PriceListFormat::AMOUNT_ATTRIBUTES.contains(&attribute) {
+            options.renamed_columns.insert(column.to_owned(), format!("{attribute}:number"));
+        }
+    }
+}
+
 /// Fails if a number cell that shows `14.0000` would duplicate the stored document `14`.
 async fn check_padded_ids(index: &StoredIndex<'_>, source: &Source, rows: &Rows) -> Result<()> {
     let listed_ids = BTreeSet::from_iter(rows.accepted.iter().map(|row| &row.id));
@@ -150,9 +164,10 @@ fn match_columns(
         {
             continue;
         }
-        let normalized = normalize_name(target);
-        let is_match =
-            |name: &&String| normalize_name(name) == normalized && !targets.contains(name.as_str());
+        let normalized = normalize_attribute_name(target);
+        let is_match = |name: &&String| {
+            normalize_attribute_name(name) == normalized && !targets.contains(name.as_str())
+        };
         let mut names = Vec::from_iter(index.attributes.iter().filter(is_match));
         if names.is_empty() {
             names.extend(index.configured_attributes.iter().filter(is_match));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use lockstep_index::PriceListFormat;
 use lockstep_ingest::document::iterate_fields;
 use serde_json::Value;
 
@@ -56,8 +57,13 @@ struct ErasureCount {
 }
 
 /// Fails if the file may be meant as an update, as a price list is: if it would erase an attribute
-/// that it does not name, or at least half of the values. Reports any other erased values.
-pub(super) async fn check_replacement(index: &StoredIndex<'_>, rows: &Rows) -> Result<()> {
+/// that it does not name, or at least half of the values. Reports any other erased values. Also
+/// fails if a price row would replace one of another list, which for a full feed the server decides.
+pub(super) async fn check_replacement(
+    index: &StoredIndex<'_>,
+    rows: &Rows,
+    is_full_feed: bool,
+) -> Result<()> {
     // Top-level attributes and nested values are counted separately, so that neither a large object
     // nor a single one hides the rest.
     let mut counts: [ErasureCount; 2] = Default::default();
@@ -67,6 +73,18 @@ pub(super) async fn check_replacement(index: &StoredIndex<'_>, rows: &Rows) -> R
         for row in page {
             file_names.extend(iterate_fields(&row.document).map(|field| field.name()));
             let Some(stored) = documents.remove(&row.id) else { continue };
+            if index.price_list_format.is_some()
+                && !is_full_feed
+                && let Some(list) = PriceListFormat::find_list_id(&row.document)
+                && let Some(stored_list) = PriceListFormat::find_list_id(stored.get())
+            {
+                ensure!(
+                    list == stored_list,
+                    "nothing was imported, because the row `{}` of the list `{list}` would replace a \
+                     row of the list `{stored_list}`. Prefix each id with its list, or pass --replace",
+                    row.id
+                );
+            }
             let incoming = list_value_paths(&row.document, &rows.primary_key)?;
             let stored = list_value_paths(stored.get(), &rows.primary_key)?;
             let names = BTreeSet::from_iter(stored.iter().map(|path| get_top_level_name(path)));

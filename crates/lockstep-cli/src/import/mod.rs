@@ -140,7 +140,7 @@ async fn import_rows(
     let rows = columns::read_matched_rows(&source, options, index.as_ref()).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {
-        erasure::check_replacement(index, &rows).await?;
+        erasure::check_replacement(index, &rows, options.delete_missing).await?;
     }
     if options.dry_run {
         return preview::print_preview(index.as_ref(), &rows, options).await;
@@ -218,7 +218,13 @@ fn build_request(
     } else if let Some(csv) =
         source.is_csv().then(|| encode_csv(&rows.accepted, &rows.primary_key)).flatten()
     {
-        (ENCODED_FORMAT, None, csv.into())
+        let format = match (source.format, ENCODED_FORMAT) {
+            (DocumentFormat::StrictCsv { .. }, DocumentFormat::Csv { delimiter }) => {
+                DocumentFormat::StrictCsv { delimiter }
+            }
+            _ => ENCODED_FORMAT,
+        };
+        (format, None, csv.into())
     } else {
         (DocumentFormat::Ndjson, None, rows.encode_ndjson().into())
     };

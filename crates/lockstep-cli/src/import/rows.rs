@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use lockstep_index::PriceListFormat;
 use lockstep_ingest::document::{RawField, infer_primary_key, iterate_fields, unescape_string};
 use lockstep_ingest::payload::{
     RowOptions, WriteContext, read_payload_rows, read_row_id, split_type_suffix,
@@ -44,6 +45,8 @@ pub(super) struct ReadOptions {
     pub line_errors: BTreeMap<usize, String>,
     /// The ids of an untyped key column that the index stores as integers.
     pub integer_ids: HashSet<String>,
+    /// Set for a price index, once the columns have their final names.
+    pub price_list_format: Option<PriceListFormat>,
 }
 
 pub(super) struct Rows {
@@ -59,6 +62,7 @@ pub(super) struct Rows {
     /// The text before the first row.
     preamble: Vec<u8>,
     source: Source,
+    price_list_format: Option<PriceListFormat>,
     is_modified: bool,
 }
 
@@ -72,6 +76,7 @@ impl Rows {
             primary_key: String::new(),
             preamble: Vec::new(),
             source: source.clone(),
+            price_list_format: options.price_list_format.clone(),
             is_modified: !options.renamed_columns.is_empty() || source.sheet.is_some(),
         };
         let row_options = RowOptions {
@@ -183,7 +188,13 @@ impl Rows {
                 Some(_) => DocumentFormat::Ndjson,
                 None => self.source.format,
             };
-            match read_row_id(format, &row.document, &self.primary_key) {
+            let check_price_cells = |id| {
+                let mut formats = self.price_list_format.iter();
+                formats.try_for_each(|it| it.check_cells(id, &row.document, self.source.format))?;
+                Ok(id)
+            };
+            match read_row_id(format, &row.document, &self.primary_key).and_then(check_price_cells)
+            {
                 Ok(id) => {
                     row.id = unescape_string(id).into_owned();
                     self.accepted.push(row);

@@ -33,6 +33,7 @@ pub(super) struct StoredIndex<'a> {
     /// The attributes that the settings name.
     pub configured_attributes: BTreeSet<String>,
     pub version_attribute: Option<String>,
+    pub price_list_format: Option<PriceListFormat>,
     path: String,
     submitter: &'a TaskSubmitter<'a>,
 }
@@ -76,6 +77,7 @@ impl<'a> StoredIndex<'a> {
             attributes: BTreeSet::new(),
             configured_attributes: BTreeSet::new(),
             version_attribute: None,
+            price_list_format: None,
             path,
             submitter,
         };
@@ -105,12 +107,13 @@ impl<'a> StoredIndex<'a> {
         let path = format!("{}/settings", self.path);
         let settings = match self.submitter.fetch_json(Method::GET, &path, None).await {
             Err(error) if get_status(&error) == Some(StatusCode::FORBIDDEN) => {
-                self.fetch_configured_attributes().await?;
-                json!({"versionAttribute": stats["versionAttribute"]})
+                self.fetch_configured_attributes().await?
             }
             result => result?,
         };
-        if settings["priceListFormat"].is_object() {
+        self.price_list_format = Deserialize::deserialize(&settings["priceListFormat"])?;
+        if let Some(format) = &self.price_list_format {
+            self.configured_attributes.extend(format.iterate_row_attributes().map(Into::into));
             self.primary_key.get_or_insert_with(|| PriceListFormat::DEFAULT_PRIMARY_KEY.into());
         }
         self.version_attribute = settings["versionAttribute"].as_str().map(Into::into);
@@ -125,15 +128,16 @@ impl<'a> StoredIndex<'a> {
         Ok(())
     }
 
-    /// For a key without `settings.get`.
-    async fn fetch_configured_attributes(&mut self) -> Result<()> {
+    /// For a key without `settings.get`. Returns the statistics, which repeat `versionAttribute` and
+    /// `priceListFormat`.
+    async fn fetch_configured_attributes(&mut self) -> Result<Value> {
         let path = format!("{}/stats?showConfiguredAttributes=true", self.path);
         let stats = self.submitter.fetch_json(Method::GET, &path, None).await?;
         collect_configured_attributes(
             &stats["configuredAttributes"],
             &mut self.configured_attributes,
         );
-        Ok(())
+        Ok(stats)
     }
 
     /// Whether a document can have a value at the dotted `path`.

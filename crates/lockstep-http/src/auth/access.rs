@@ -155,14 +155,18 @@ impl Access {
             key_lists: PriceLists(key.definition.price_lists.clone()),
             token_lists: self.search_rules.as_ref().map(|rules| rules.find_price_lists(index_uid)),
             key_indexes: key.index_scope.clone(),
+            is_search_key: key.actions.contains_only(Action::Search),
         }
     }
 
-    /// Fails if `index_uid` is a price index in `version`, and the credential is that of one shop.
+    /// Fails if `index_uid` is a price index in `version`, and the credential is that of one shop
+    /// or of a browser.
     pub(crate) fn check_price_index(&self, version: &Version, index_uid: &str) -> ApiResult<()> {
         let index = self.get_key().and_then(|_| version.indexes.get(index_uid));
         match index.filter(|index| index.settings().price_list_format.is_some()) {
-            Some(index) => self.get_price_access(index_uid).check_index(index_uid, index),
+            Some(index) => {
+                self.get_price_access(index_uid).check_index(version, (index_uid, index))
+            }
             None => Ok(()),
         }
     }

@@ -153,6 +153,10 @@ impl ActionSet {
     pub(super) fn contains(self, action: Action) -> bool {
         self.0 & (1 << action as u8) != 0
     }
+
+    pub(super) fn contains_only(self, action: Action) -> bool {
+        self.0 == 1 << action as u8
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 mod forwarded;
 mod router;
-mod write_checks;
+pub(crate) mod write_checks;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -245,7 +245,7 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     if changes_cluster(route) {
         write_checks::refuse_preconditions(request)?;
         write_checks::refuse_excluded_version(api, request, &access)?;
-        write_checks::refuse_price_index(api, request, &access)?;
+        write_checks::refuse_price_index(api, &request.index_uid, &access)?;
     }
     if route.registers_task {
         admit_write(api, request).boxed().await?;

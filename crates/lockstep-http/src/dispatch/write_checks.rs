@@ -47,10 +47,10 @@ pub(super) fn refuse_excluded_version(
 }
 
 /// The outcome of a write to a price index shows whether the rows of other lists match it.
-pub(super) fn refuse_price_index(api: &Api, request: &Request, access: &Access) -> ApiResult<()> {
+pub(crate) fn refuse_price_index(api: &Api, index_uid: &str, access: &Access) -> ApiResult<()> {
     if !access.has_exclusions() {
         return Ok(());
     }
     let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
-    access.check_price_index(&version, &request.index_uid)
+    access.check_price_index(&version, index_uid)
 }

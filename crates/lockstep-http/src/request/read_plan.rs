@@ -87,6 +87,7 @@ pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiRes
     let mut step = execute(context)?;
     if let ReadStep::ReadDocuments(request, _) = &mut step {
         request.apply_search_rules(context.version)?;
+        request.resolve_list_ids(context.version);
     }
     match step {
         ReadStep::ReadDocuments(request, finish) if request.is_local(context.version) => {

@@ -14,6 +14,7 @@ use serde_json::json;
 use super::shards::{check_index_shards, describe_placement};
 use crate::Api;
 use crate::auth::Access;
+use crate::dispatch::write_checks::refuse_price_index;
 use crate::parameters::Pagination;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error};
@@ -156,6 +157,7 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
     for SwapEntry { indexes: pair, rename } in request.read_parameters::<Vec<_>>().await? {
         for uid in &pair {
             access.check_body_index_uid(uid)?;
+            refuse_price_index(api, uid, access)?;
             if !seen_uids.insert(uid.clone()) {
                 return Err(api_error!(
                     ErrorCode::InvalidSwapDuplicateIndexFound,

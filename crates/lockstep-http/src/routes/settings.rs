@@ -168,7 +168,12 @@ pub(super) async fn update_settings(
 ) -> ApiResult {
     let value = parse_json(&request.body.read_json_text(MAX_SETTINGS_BODY_BYTES).await?)?;
     let patch = match find_setting_name(request) {
-        Some(name) => SettingsPatch::from_setting(name, value)?,
+        Some(name) => {
+            let mut patch = SettingsPatch::from_setting(name, value)?;
+            // The route of that setting is a `PUT`.
+            patch.complete_price_list_format()?;
+            patch
+        }
         None => SettingsPatch::from_json(value)?,
     };
     submit_patch(api, request, access, patch).await

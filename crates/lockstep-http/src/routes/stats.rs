@@ -84,6 +84,9 @@ impl StatsOptions {
             let names = index.settings().iterate_configured_attributes();
             let names = names.filter(|name| !name.contains('*') && !excluded.contains(name));
             json["configuredAttributes"] = json!(BTreeSet::from_iter(names));
+            if let Some(format) = &index.settings().price_list_format {
+                json["priceListFormat"] = json!(format);
+            }
         }
         if self.shows_internal_sizes {
             json["internalDatabaseSizes"] = json!({"segments": index_size});

@@ -1,6 +1,6 @@
 //! The manifest: how the files of a checkpoint form indexes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ struct Manifest {
     /// `None` before release 0.4.0.
     #[serde(default)]
     changes: Option<ChangeLogRecord<SectionId>>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    former_catalog_uids: Arc<BTreeSet<String>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -196,6 +198,7 @@ pub(super) fn encode_manifest(version: &Version, files: &[lockstep_types::IndexF
         indexes,
         engine_version: version.engine_version,
         shards: version.shards.clone(),
+        former_catalog_uids: version.former_catalog_uids.clone(),
         changes,
     })
 }
@@ -223,6 +226,7 @@ pub(super) fn open_version(
         indexes: indexes.into_iter().collect(),
         engine_version: manifest.engine_version,
         shards: manifest.shards,
+        former_catalog_uids: manifest.former_catalog_uids,
         changes: match manifest.changes {
             Some(record) => ChangeLog::open_record(record, |id| decoder.get_section(id)),
             None => ChangeLog::begin_after(checkpoint.position),

@@ -219,7 +219,7 @@ mod tests {
                 end_receiver.recv().unwrap();
                 let error = ApiError::new(ErrorCode::BadRequest, "any result");
                 Ok(Some(Preparation::InvalidPayload {
-                    is_price_index: false,
+                    price_list_format: None,
                     rules: crate::migration::TaskRules::predict_next(None),
                     primary_key: None,
                     version_attribute: None,

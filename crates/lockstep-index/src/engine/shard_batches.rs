@@ -113,6 +113,7 @@ impl Engine {
         let shard_batch = self.create_shard_batch(&update.base, batch, context);
         let mut version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
         let position = shard_batch.apply_decision(&mut version, decision)?;
+        version.record_former_catalogs(&update.base, batch);
         let result = (batch, &decision.result.outcomes[..], position);
         version.changes.record_batch(&self.components.files, result, self.options.change_log_bytes);
         self.stage_version(update, version);

@@ -132,6 +132,9 @@ impl WorkScale {
                 let literal_count = literals.len() as u64;
                 literal_count * LOOKUP_UNITS + (literal_count * count / 64).min(2 * count)
             }
+            Expression::Condition { condition: Condition::Spellings(spellings), .. } => {
+                spellings.len() as u64 * LOOKUP_UNITS + value_count / 8
+            }
             // It reads the attribute's distinct values, which the size of the documents bounds.
             Expression::Condition { condition: Condition::Contains(substrings), .. } => {
                 let pattern_bytes: usize = substrings.patterns.iter().map(String::len).sum();

@@ -31,6 +31,9 @@ pub(crate) struct Literal {
     is_quoted: bool,
     /// Whether it equals no JSON number, like `"12E3"`.
     pub is_identifier: bool,
+    /// In a condition on the attribute `list`, the text before normalization.
+    #[serde(skip)]
+    pub written_list_id: Option<Box<str>>,
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub(crate) enum Condition {
     Exists,
     IsNull,
     IsEmpty,
+    /// Matches the strings and numbers that are written exactly as one of these.
+    Spellings(Vec<String>),
     /// A validated condition whose codes the function resolves, as under the rules of a logged task.
     #[serde(skip)]
     Custom(Box<Self>, fn(&Self, &Column) -> CodeSet),
@@ -100,6 +105,7 @@ impl Literal {
             written_timestamp: timestamp.is_some().then(|| text.clone()),
             text: timestamp.unwrap_or(text),
             is_quoted,
+            written_list_id: None,
         }
     }
 
@@ -117,7 +123,15 @@ impl Literal {
         self.number.filter(|_| !self.is_identifier)
     }
 
-    /// Iterates over the identities of the values that equal a quoted literal.
+    /// Returns the number whose other spellings in strings equal the literal, as `"7.50"` equals `7.5`.
+    pub fn get_equal_quantity(&self) -> Option<Number> {
+        self.number.filter(|_| {
+            !self.is_quoted && is_quantity(&self.text) && Number::from_text(&self.text).is_some()
+        })
+    }
+
+    /// Iterates over the identities of the values that equal the literal, apart from the strings of
+    /// [`Self::get_equal_quantity`].
     pub fn iterate_equal_values(&self) -> impl Iterator<Item = ColumnValue<'_>> {
         let number = self.get_equal_number().map(ColumnValue::from_number);
         number.into_iter().chain([ColumnValue::from_text(&self.text, &self.text)])
@@ -129,9 +143,7 @@ impl Literal {
         }
         ranges.push(find_equal_strings(column, &self.text));
         if let Some(expected) = self.number {
-            let is_by_value = !self.is_quoted
-                && is_quantity(&self.text)
-                && Number::from_text(&self.text).is_some();
+            let is_by_value = self.get_equal_quantity().is_some();
             let codes = column.find_numbers(|number| number.cmp(&expected)).filter(|&code| {
                 let text = column.get_normalized(code);
                 match text.is_empty() {
@@ -163,18 +175,6 @@ impl Condition {
         }
     }
 
-    /// See [`super::Filter::from_spelling`].
-    pub fn from_spelling(spelling: &str) -> Self {
-        Self::Custom(Self::StartsWith(spelling.to_owned()).into(), |condition, column| {
-            let Self::StartsWith(spelling) = condition else { unreachable!("it is built above") };
-            let codes = Self::In(vec![Literal::new(spelling, true)]).resolve_codes(column);
-            let codes = codes.iterate_ranges().flatten().filter(|&code| {
-                code >= FIRST_VALUE_CODE && column.get_value(code).get_spelling() == **spelling
-            });
-            CodeSet::new(column, codes.map(to_range))
-        })
-    }
-
     /// Makes an `IN` or `CONTAINS` condition also match what `other`, of the same kind, matches.
     pub fn add_alternatives(&mut self, other: Self) {
         match (self, other) {
@@ -192,7 +192,9 @@ impl Condition {
         features: FilterFeatures,
     ) -> Option<(&'static str, &'static str)> {
         match self {
-            Self::In(_) if !features.equality => Some(("equality", "`=`, `!=` and `IN`")),
+            Self::In(_) | Self::Spellings(_) if !features.equality => {
+                Some(("equality", "`=`, `!=` and `IN`"))
+            }
             Self::Range(..) if !features.comparison => {
                 Some(("comparison", "`<`, `<=`, `>`, `>=` and `TO`"))
             }
@@ -241,6 +243,17 @@ impl Condition {
             Self::IsEmpty => ranges.push(EMPTY_CONTAINER_CODE..BLANK_CODE + 1),
             Self::In(literals) => {
                 literals.iter().for_each(|literal| literal.collect_equal_codes(column, &mut ranges))
+            }
+            Self::Spellings(spellings) => {
+                for spelling in spellings {
+                    let mut equal_codes = Vec::new();
+                    Literal::new(spelling, true).collect_equal_codes(column, &mut equal_codes);
+                    let codes = equal_codes.into_iter().flatten().filter(|&code| {
+                        code >= FIRST_VALUE_CODE
+                            && column.get_value(code).get_spelling() == **spelling
+                    });
+                    ranges.extend(codes.map(to_range));
+                }
             }
             Self::Range(lower, upper) if self.is_interval() => {
                 let codes =

@@ -11,6 +11,7 @@ mod elements;
 mod evaluate;
 mod expression;
 mod lexer;
+mod list_ids;
 mod node;
 mod parser;
 mod plan;
@@ -124,10 +125,9 @@ impl Filter {
         Self(operands[1].clone())
     }
 
-    /// Matches the documents in which a string or number at `path` has exactly this `spelling`. It
-    /// cannot be serialized.
+    /// Matches the documents in which a string or number at `path` has exactly this `spelling`.
     pub fn from_spelling(path: &str, spelling: &str) -> Self {
-        let condition = Condition::from_spelling(spelling);
+        let condition = Condition::Spellings(vec![spelling.to_owned()]);
         Self(Expression::Condition { path: path.to_owned(), condition }.into())
     }
 

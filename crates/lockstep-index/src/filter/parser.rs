@@ -31,6 +31,7 @@ pub(super) fn parse_expression(
         text,
         error_code,
         prefix: String::new(),
+        reads_list_ids: false,
         token: Token::End,
         token_start: 0,
         token_end: 0,
@@ -51,6 +52,8 @@ struct Parser<'a> {
     error_code: ErrorCode,
     /// Inside an element condition, its path and a dot.
     prefix: String,
+    /// Whether the current condition is on the attribute `list`.
+    reads_list_ids: bool,
     /// The lookahead.
     token: Token<'a>,
     token_start: usize,
@@ -143,6 +146,7 @@ impl<'a> Parser<'a> {
             return self.parse_element_condition(path, depth);
         }
 
+        self.reads_list_ids = path == crate::PriceListFormat::LIST_ATTRIBUTE;
         let is_marker_test = self.accept_syntax("IS")?;
         let has_not = self.accept_syntax("NOT")?;
         let is_negated = has_not || self.token == Token::Syntax("!=");
@@ -244,8 +248,9 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_literal(&mut self) -> Result<Literal, ApiError> {
-        let literal =
-            Literal::new(self.get_value("a value")?, matches!(self.token, Token::Quoted(_)));
+        let text = self.get_value("a value")?;
+        let mut literal = Literal::new(text, matches!(self.token, Token::Quoted(_)));
+        literal.written_list_id = self.reads_list_ids.then(|| text.into());
         self.take_token()?;
         Ok(literal)
     }

@@ -32,7 +32,9 @@ impl TaskRules {
         schema: &Schema,
         segment: &SegmentView,
     ) -> Bitmap {
-        if !self.has_version_3_conditions() {
+        if self.compares_list_ids_exactly() {
+            return filter.resolve_list_ids(&schema.settings).bind_segment(segment).evaluate();
+        } else if !self.has_version_3_conditions() {
             return filter.bind_segment(segment).evaluate();
         }
         let filter = filter.map_conditions(&|it| self.convert_condition(it.clone(), schema));

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::FactorBounds;
 use super::arithmetic::multiply_price;
 use crate::PriceListFormat;
-use crate::columns::{CacheKey, ColumnValue};
+use crate::columns::{CacheKey, ColumnValue, Number, ValueKey, is_quantity};
 use crate::filter::Literal;
 use crate::segment::prices::{PriceRow, PriceRule, read_scalar_text};
 
@@ -37,6 +37,8 @@ pub(crate) struct FactorTable {
     factors: Vec<f64>,
     /// The ids of the values that equal a document's value, by its attribute and its hash.
     ids_by_value: HashMap<(u8, [u64; 2]), ValueIds>,
+    /// The ids of the JSON numbers, which also equal other spellings in strings, such as `"7.50"`.
+    ids_by_quantity: HashMap<(u8, Number), ValueIds>,
     /// By id, the ascending rows whose first value that is.
     rows_by_id: Vec<SmallVec<[RowRank; 4]>>,
     /// By id, whether a row has it beside another value.
@@ -62,10 +64,15 @@ impl FactorTable {
         documents: impl Iterator<Item = (u8, String)>,
     ) -> Self {
         let (mut ids, mut ids_by_value) = (HashMap::default(), HashMap::<_, ValueIds>::default());
+        let mut ids_by_quantity = HashMap::<_, ValueIds>::default();
         let mut find_id = |attribute: usize, json: &str| {
-            let literal = Literal::new(&read_scalar_text(json).unwrap_or_default(), true);
+            let is_quoted = json.starts_with('"');
+            let literal = Literal::new(&read_scalar_text(json).unwrap_or_default(), is_quoted);
             let next_id = ids.len() as u32;
-            *ids.entry((attribute, literal.text.clone())).or_insert_with(|| {
+            *ids.entry((attribute, literal.text.clone(), is_quoted)).or_insert_with(|| {
+                if let Some(number) = literal.get_equal_quantity() {
+                    ids_by_quantity.entry((attribute as u8, number)).or_default().push(next_id);
+                }
                 for value in literal.iterate_equal_values() {
                     ids_by_value.entry(hash_value(attribute, value)).or_default().push(next_id);
                 }
@@ -107,6 +114,7 @@ impl FactorTable {
             rows,
             factors,
             ids_by_value,
+            ids_by_quantity,
             rows_by_id,
             is_combined,
         }
@@ -117,6 +125,7 @@ impl FactorTable {
             + size_of_val(&*self.factors)
             + size_of_val(&*self.rows_by_id)
             + self.ids_by_value.capacity() * size_of::<((u8, [u64; 2]), ValueIds)>()
+            + self.ids_by_quantity.capacity() * size_of::<((u8, Number), ValueIds)>()
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -138,6 +147,13 @@ impl FactorTable {
         ids.extend(
             self.ids_by_value.get(&hash_value(attribute, value)).into_iter().flatten().copied(),
         );
+        if let ValueKey::Number(number) = value.key
+            && !value.normalized.is_empty()
+            && let Some(quantity_ids) = self.ids_by_quantity.get(&(attribute as u8, number))
+            && is_quantity(value.normalized)
+        {
+            ids.extend_from_slice(quantity_ids);
+        }
     }
 
     /// Whether a row has the value `id` beside another.

@@ -5,6 +5,8 @@
 //! lists. Nothing that is cached depends on more than the content of the rows in its key.
 
 mod arithmetic;
+mod catalogs;
+mod cell_checks;
 mod contract;
 mod factors;
 mod view;

@@ -8,6 +8,7 @@ use serde_json::{Map, Value, json};
 use super::element_attributes::validate_element_attributes;
 use super::{FacetOrder, MinWordSizeForTypos, PriceListFormat, RankingRule, Settings};
 use crate::limits::{MAX_ATTRIBUTE_LIST_LENGTH, MAX_SETTINGS_BYTES, MAX_WILDCARD_PATTERN_COUNT};
+use crate::migration::TaskRules;
 use crate::payload::parse_json_payload;
 
 macro_rules! define_settings {
@@ -64,8 +65,14 @@ const ADDED_SETTINGS: &[(&str, u32)] = &[
 ];
 
 /// Objects whose fields are patched one by one. Every other value is replaced as a whole.
-const MERGED_OBJECT_NAMES: [&str; 5] =
-    ["typoTolerance", "minWordSizeForTypos", "wordPosition", "faceting", "pagination"];
+const MERGED_OBJECT_NAMES: [&str; 6] = [
+    "typoTolerance",
+    "minWordSizeForTypos",
+    "wordPosition",
+    "faceting",
+    "pagination",
+    "priceListFormat",
+];
 
 /// A validated partial update of `Settings`, in which `null` resets a value to its default.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -106,6 +113,31 @@ impl SettingsPatch {
         Self(SETTING_NAMES.iter().map(|name| (name.to_string(), Value::Null)).collect())
     }
 
+    /// Whether the patch gives `priceListFormat` a value.
+    pub(crate) fn sets_price_list_format(&self) -> bool {
+        self.0.get("priceListFormat").is_some_and(Value::is_object)
+    }
+
+    /// Makes the patch replace `priceListFormat` as a whole: the fields that it omits get their defaults.
+    pub fn complete_price_list_format(&mut self) -> Result<(), ApiError> {
+        if self.sets_price_list_format() {
+            let format = &mut self.0["priceListFormat"];
+            let code = ErrorCode::InvalidSettingsPriceListFormat;
+            let settings = deserialize_settings(json!({"priceListFormat": format}), code)?;
+            *format = json!(settings.price_list_format);
+        }
+        Ok(())
+    }
+
+    /// Parses the payload of a task that has `rules`.
+    pub(crate) fn parse_with_rules(bytes: &[u8], rules: TaskRules) -> Result<Self, ApiError> {
+        let mut patch = Self::parse(bytes)?;
+        if !rules.merges_price_list_format() {
+            patch.complete_price_list_format()?;
+        }
+        Ok(patch)
+    }
+
     /// Makes the patch valid on every member of a cluster of `cluster_version`. Drops the resets of
     /// later settings, which still have their defaults, and refuses other values for them.
     pub fn restrict_to_version(&mut self, cluster_version: u32) -> Result<(), ApiError> {
@@ -119,6 +151,9 @@ impl SettingsPatch {
                 );
                 return Err(ApiError::new(ErrorCode::FeatureNotEnabled, message));
             }
+        }
+        if !(TaskRules { engine_version: cluster_version }).merges_price_list_format() {
+            self.complete_price_list_format()?;
         }
         Ok(())
     }
@@ -176,6 +211,12 @@ impl SettingsPatch {
                 merge_value(&mut json, name, value);
             }
         }
+        if self.sets_price_list_format() {
+            // The fields that the patch omits may be absent, or conflict with its own.
+            let format = json!({"priceListFormat": json["priceListFormat"]});
+            let code = ErrorCode::InvalidSettingsPriceListFormat;
+            validate_price_list_format(&deserialize_settings(format, code)?)?;
+        }
         let mut settings = deserialize_settings(json, ErrorCode::BadRequest)?;
         validate_word_sizes(settings.typo_tolerance.min_word_size_for_typos)?;
         normalize_attributes(&mut settings.displayed_attributes);
@@ -224,6 +265,13 @@ fn validate_word_sizes(sizes: MinWordSizeForTypos) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorCode::InvalidSettingsTypoTolerance, message))
 }
 
+fn validate_price_list_format(settings: &Settings) -> Result<(), ApiError> {
+    settings.price_list_format.iter().try_for_each(PriceListFormat::validate).map_err(|cause| {
+        let message = format!("Invalid value at `.priceListFormat`: {cause}");
+        ApiError::new(ErrorCode::InvalidSettingsPriceListFormat, message)
+    })
+}
+
 /// Replaces each array in `target` by its counterpart in `source`.
 fn copy_arrays(source: &Value, target: &mut Value) {
     match target {
@@ -252,7 +300,7 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
         |cause: &str| Err(ApiError::new(code, format!("Invalid value at `.{name}`: {cause}")));
     let word_sizes = &value["minWordSizeForTypos"];
     // serde would read an array as the fields of a struct, in order.
-    let is_object = MERGED_OBJECT_NAMES.contains(&name) || name == "priceListFormat";
+    let is_object = MERGED_OBJECT_NAMES.contains(&name);
     let declarations = value.as_object().filter(|_| name == "elementAttributes");
     if is_object && (value.is_array() || word_sizes.is_array())
         || declarations.is_some_and(|it| it.values().any(Value::is_array))
@@ -261,6 +309,10 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     }
 
     let mut json = json!({});
+    if name == "priceListFormat" {
+        // A patch may omit the required field. `apply_to` checks the stored one.
+        json[name] = json!({"attribute": "price"});
+    }
     merge_value(&mut json, name, value);
     let settings = deserialize_settings(json, code)?;
     if word_sizes["oneTypo"].is_u64() && word_sizes["twoTypos"].is_u64() {
@@ -275,9 +327,7 @@ fn parse_setting(name: &str, value: &Value) -> Result<Settings, ApiError> {
     if settings.version_attribute.as_ref().is_some_and(|name| name.is_empty() || name == "*") {
         return reject("expected the name of one attribute");
     }
-    if let Some(Err(cause)) = settings.price_list_format.as_ref().map(PriceListFormat::validate) {
-        return reject(&cause);
-    }
+    validate_price_list_format(&settings)?;
     if let Err(cause) = validate_element_attributes(&settings.element_attributes) {
         return reject(&cause);
     }

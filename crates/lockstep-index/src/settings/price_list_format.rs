@@ -1,10 +1,13 @@
 //! The setting that makes an index a price index.
 
+use std::borrow::Cow;
+
 use itertools::Itertools;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{FilterableRule, Settings};
+use crate::{iterate_fields, parse_document_id, unescape_string};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, rename_all = "camelCase", expecting = "an object")]
@@ -33,6 +36,19 @@ impl PriceListFormat {
     /// The attribute of a row that names its list. It is filterable in every price index.
     pub(crate) const LIST_ATTRIBUTE: &str = "list";
     pub(crate) const ROW_ATTRIBUTES: [&str; 4] = ["list", "documentId", "price", "factor"];
+    /// The number columns of a table of rows.
+    pub const AMOUNT_ATTRIBUTES: [&str; 2] = ["price", "factor"];
+
+    /// Iterates over the paths that have a meaning in a row.
+    pub fn iterate_row_attributes(&self) -> impl Iterator<Item = &str> {
+        Self::ROW_ATTRIBUTES.into_iter().chain(self.group_attributes.iter().map(String::as_str))
+    }
+
+    /// Returns the id of the list of the canonical document `row`.
+    pub fn find_list_id(row: &str) -> Option<Cow<'_, str>> {
+        let field = iterate_fields(row).find(|field| field.key == Self::LIST_ATTRIBUTE)?;
+        parse_document_id(field.value).ok().map(unescape_string)
+    }
 
     /// Returns the cause if the format is invalid.
     pub(super) fn validate(&self) -> Result<(), String> {

@@ -201,16 +201,18 @@ impl<'a> TaskApplier<'a> {
                 })?;
             }
             IndexOperation::UpdateSettings { index_uid, allow_index_creation } => {
-                let (patch, prepared) = match preparation {
+                let rules = TaskRules { engine_version: self.version.engine_version };
+                let (patch, prepared) = match preparation.filter(|it| it.has_rules(rules)) {
                     Some(Preparation::Settings(prepared)) => {
                         (prepared.get_patch(), Some(&**prepared))
                     }
                     _ => {
-                        (SettingsPatch::parse((*self.get_payload()?.bytes).as_ref())?.into(), None)
+                        let bytes = (*self.get_payload()?.bytes).as_ref();
+                        (SettingsPatch::parse_with_rules(bytes, rules)?.into(), None)
                     }
                 };
                 self.change_index(index_uid, *allow_index_creation, |index| {
-                    if reindex::update_settings(files, index, &patch, prepared)? {
+                    if reindex::update_settings(files, index, (&patch, rules), prepared)? {
                         index.metadata.epoch = task.uid;
                     }
                     Ok(())

@@ -20,7 +20,10 @@ use crate::storage::FileStore;
 use crate::task_error::split_error;
 use crate::version::Partition;
 use crate::versioning::{WriteVersion, parse_version, read_version};
-use crate::{IndexView, Settings, SettingsPatch, Version, extract_document_id, iterate_fields};
+use crate::{
+    IndexView, PriceListFormat, Settings, SettingsPatch, Version, extract_document_id,
+    iterate_fields,
+};
 
 /// Payloads of this size are prepared one at a time, which bounds memory.
 pub(crate) const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
@@ -53,11 +56,11 @@ pub(crate) enum Preparation {
     Change(Box<PreparedChange>),
     /// The change fails a check of the whole index, or needs the time of its task.
     Parsed(Arc<DocumentChange>),
-    /// The payload is invalid under this primary key, kind of index, `versionAttribute` and partition.
+    /// The payload is invalid under this primary key, `priceListFormat`, `versionAttribute` and partition.
     InvalidPayload {
         rules: TaskRules,
         primary_key: Option<String>,
-        is_price_index: bool,
+        price_list_format: Option<PriceListFormat>,
         version_attribute: Option<String>,
         partition: Option<Partition>,
         error: ApiError,
@@ -72,7 +75,7 @@ impl Preparation {
             Self::Change(prepared) => prepared.change.rules == task_rules,
             Self::Parsed(change) => change.rules == task_rules,
             Self::InvalidPayload { rules, .. } => *rules == task_rules,
-            Self::Settings(_) => true,
+            Self::Settings(prepared) => prepared.has_rules(task_rules),
         }
     }
 
@@ -85,14 +88,14 @@ impl Preparation {
             }
             Self::InvalidPayload {
                 primary_key,
-                is_price_index,
+                price_list_format,
                 version_attribute,
                 partition,
                 ..
             } => {
                 primary_key.as_deref() == index.primary_key()
                     && partition.as_ref() == index.get_partition()
-                    && *is_price_index == index.settings().price_list_format.is_some()
+                    && *price_list_format == index.settings().price_list_format
                     && *version_attribute == index.settings().version_attribute
             }
             Self::Settings(prepared) => prepared.is_valid_for(index),
@@ -148,15 +151,17 @@ pub(crate) fn prepare_task(
     if index.is_foreign() {
         return Ok(None);
     }
+    let rules = version.predict_task_rules();
     if let IndexOperation::UpdateSettings { .. } = operation {
-        let Ok(patch) = SettingsPatch::parse((*payload.bytes).as_ref()) else { return Ok(None) };
-        let prepared = PreparedSettings::new(files, &index, patch.into())?;
+        let Ok(patch) = SettingsPatch::parse_with_rules((*payload.bytes).as_ref(), rules) else {
+            return Ok(None);
+        };
+        let prepared = PreparedSettings::new(files, &index, (patch.into(), rules))?;
         return Ok(prepared.map(Box::new).map(Preparation::Settings));
     }
     if !operation.changes_documents() {
         return Ok(None);
     }
-    let rules = version.predict_task_rules();
     Ok(match DocumentChange::parse(operation, payload, &index, rules) {
         Ok(change) => {
             let input_bytes = estimate_input_bytes(version, operation, payload);
@@ -169,7 +174,7 @@ pub(crate) fn prepare_task(
         Err(error) => Some(Preparation::InvalidPayload {
             rules,
             primary_key: index.metadata.primary_key.clone(),
-            is_price_index: index.settings().price_list_format.is_some(),
+            price_list_format: index.settings().price_list_format.clone(),
             version_attribute: index.settings().version_attribute.clone(),
             partition: index.get_partition().cloned(),
             error,

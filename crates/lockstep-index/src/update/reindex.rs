@@ -10,6 +10,7 @@ use lockstep_types::ApiError;
 
 use super::price_rows::check_stored_rows;
 use crate::merge::pin_merge_inputs;
+use crate::migration::TaskRules;
 use crate::parallel::map_in_parallel;
 use crate::schema::Schema;
 use crate::segment::{DerivedSections, LiveSet, MergeSource, SegmentBuilder};
@@ -25,6 +26,7 @@ const SEGMENT_BYTES_PER_CHANGE: u64 = 256;
 #[derive(Clone)]
 pub(crate) struct PreparedSettings {
     patch: Arc<SettingsPatch>,
+    rules: TaskRules,
     /// The hash of the schema that `patch` was applied to.
     base_hash: blake3::Hash,
     result: IndexView,
@@ -35,12 +37,17 @@ impl PreparedSettings {
     pub(super) fn new(
         files: &FileStore,
         index: &IndexView,
-        patch: Arc<SettingsPatch>,
+        (patch, rules): (Arc<SettingsPatch>, TaskRules),
     ) -> io::Result<Option<Self>> {
         let (mut result, base_hash) = (index.clone(), index.schema.hash);
         result.pending_merges.clear();
-        let outcome = split_error(update_settings(files, &mut result, &patch, None))?;
-        Ok(outcome.ok().map(|_| Self { patch, base_hash, result }))
+        let outcome = split_error(update_settings(files, &mut result, (&patch, rules), None))?;
+        Ok(outcome.ok().map(|_| Self { patch, rules, base_hash, result }))
+    }
+
+    /// Whether the patch has the same meaning under `rules`.
+    pub(super) fn has_rules(&self, rules: TaskRules) -> bool {
+        self.rules == rules || !self.patch.sets_price_list_format()
     }
 
     pub(super) fn get_patch(&self) -> Arc<SettingsPatch> {
@@ -74,7 +81,11 @@ impl PreparedSettings {
         if segments.is_empty() {
             return Ok(None);
         }
-        let new = Self::new(files, &IndexView { segments, ..index.clone() }, self.get_patch())?;
+        let new = Self::new(
+            files,
+            &IndexView { segments, ..index.clone() },
+            (self.get_patch(), self.rules),
+        )?;
         Ok(new.map(|mut new| {
             let kept = self.result.segments.iter().filter(|it| index.find_segment(it).is_some());
             new.result.segments.extend(kept.cloned());
@@ -121,14 +132,14 @@ fn adds_only_absent_columns(index: &IndexView, schema: &Schema) -> bool {
 pub(super) fn update_settings(
     files: &FileStore,
     index: &mut IndexView,
-    patch: &SettingsPatch,
+    (patch, rules): (&SettingsPatch, TaskRules),
     prepared: Option<&PreparedSettings>,
 ) -> Result<bool, TaskError> {
     let schema = derive_schema(index, patch, prepared)?;
     if let Some(format) = &schema.settings.price_list_format
         && index.settings().price_list_format.as_ref() != Some(format)
     {
-        check_stored_rows(index, format)?;
+        check_stored_rows(index, format, rules)?;
     }
     let rebuilds_text = !schema.has_same_text(&index.schema);
     let rebuilds_columns = !schema.has_same_columns(&index.schema);

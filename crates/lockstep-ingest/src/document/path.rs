@@ -29,3 +29,8 @@ pub fn matches_attribute_pattern(path: &str, pattern: &str) -> bool {
         (None, None) => path == pattern,
     }
 }
+
+/// Equal for names that differ only in letter case, spaces, hyphens and underscores.
+pub fn normalize_attribute_name(name: &str) -> String {
+    name.to_lowercase().replace([' ', '_', '-'], "")
+}

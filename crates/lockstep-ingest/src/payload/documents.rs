@@ -64,9 +64,25 @@ impl DocumentPayload {
         shared_bytes: SharedBytes,
         csv_rules: CsvRules,
     ) -> Result<Self, ApiError> {
+        Self::split_with_number_columns(format, shared_bytes, csv_rules, &[])
+    }
+
+    /// The CSV columns named in `number_columns` have the type `:number`, whatever their header
+    /// says. A cell in them that is no number stays text.
+    pub fn split_with_number_columns(
+        format: DocumentFormat,
+        shared_bytes: SharedBytes,
+        csv_rules: CsvRules,
+        number_columns: &[&str],
+    ) -> Result<Self, ApiError> {
         let bytes = (*shared_bytes).as_ref();
         check_payload_limits(bytes.len() as u64, 0)?;
         let mut splitter = Splitter::new(format, csv_rules);
+        let names = number_columns.iter().map(|name| name.to_string());
+        if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
+            let labels = number_columns.iter().map(|name| format!("{name}:number"));
+            splitter.renamed_labels = names.clone().zip(labels).collect();
+        }
         let runs = predict_record_runs(format, bytes);
         // The records around each chunk boundary are in no run.
         let mut records = Vec::with_capacity(runs.iter().map(|run| run.len() + 2).sum());
@@ -87,7 +103,10 @@ impl DocumentPayload {
             }
             check_payload_limits(bytes.len() as u64, records.len() as u64)?;
         }
-        let csv_header = splitter.into_csv_header();
+        let mut csv_header = splitter.into_csv_header();
+        if let Some(header) = &mut csv_header {
+            header.allow_text(&names.collect());
+        }
         Ok(Self {
             format,
             csv_rules,

@@ -21,7 +21,7 @@ pub use validator::{PayloadValidator, UncheckedRecords};
 
 pub use self::csv::CsvRules;
 use self::csv::{AmbiguityCheck, CsvConverter, CsvHeader, CsvSplitter, check_csv_id};
-pub use self::csv::{WriteContext, split_type_suffix};
+pub use self::csv::{WriteContext, find_csv_id_problem, split_type_suffix};
 use self::json::JsonSplitter;
 use crate::document::{Normalizer, SyntaxError, extract_document_id};
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_DOCUMENT_COUNT};

@@ -34,8 +34,11 @@ impl<'a> IndexOpener<'a> {
         request: &'a SearchRequest,
     ) -> Result<Cow<'a, Arc<IndexView>>, ApiError> {
         let (index, access) = (self.version.get_index(index_uid)?, &request.restrictions.prices);
-        access.check_index(index_uid, index)?;
-        let key = (index_uid, access.select_lists(index, &request.price_lists)?);
+        access.check_index(self.version, (index_uid, index))?;
+        let key = (
+            index_uid,
+            access.select_lists(self.version, (index_uid, index), &request.price_lists)?,
+        );
         if key.1.is_empty() {
             return Ok(Cow::Borrowed(index));
         } else if let Some((_, view)) = self.views.iter().find(|(other, _)| *other == key) {

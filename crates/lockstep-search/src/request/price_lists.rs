@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use lockstep_index::{IndexView, matches_attribute_pattern, parse_list_id};
+use lockstep_index::{IndexView, Version, matches_attribute_pattern, parse_list_id};
 use lockstep_parameters::{FromParameter, Parameter};
 use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,9 @@ pub struct PriceAccess {
     pub token_lists: Option<PriceLists>,
     /// The patterns of the indexes that the key may search, unless it may search all.
     pub key_indexes: Option<Arc<[String]>>,
+    /// Whether `search` is the key's only action, as for a browser. The receiving node checks it.
+    #[serde(skip)]
+    pub is_search_key: bool,
 }
 
 fn refuse_access(message: impl Into<String>) -> Result<(), ApiError> {
@@ -77,10 +80,34 @@ impl PriceAccess {
         !self.key_lists.is_empty() || self.token_lists.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// Fails if a shop's credential reads or writes a price index.
-    pub fn check_index(&self, index_uid: &str, index: &IndexView) -> Result<(), ApiError> {
-        if index.settings().price_list_format.is_none() || !self.is_shop() {
+    /// Fails for a search key whose `indexes` may cover the price index `uid` by accident, with `*`
+    /// or with the pattern of one of its catalogs.
+    fn check_search_key(&self, version: &Version, uid: &str) -> Result<(), ApiError> {
+        let is_deliberate = |pattern: &String| {
+            let matches_uid = |uid: &str| matches_attribute_pattern(uid, pattern);
+            pattern == uid
+                || matches_uid(uid) && !version.iterate_catalog_uids(uid).any(matches_uid)
+        };
+        if !self.is_search_key || self.key_indexes.iter().any(|it| it.iter().any(is_deliberate)) {
             return Ok(());
+        }
+        refuse_access(format!(
+            "An API key whose only action is `search` can read the price index `{uid}`, or name \
+             `priceLists`, only if its `indexes` name `{uid}`."
+        ))
+    }
+
+    /// Fails if the credential of a shop or a browser reads or writes a price index. `index` is the
+    /// index `index_uid` of `version`.
+    pub fn check_index(
+        &self,
+        version: &Version,
+        (index_uid, index): (&str, &IndexView),
+    ) -> Result<(), ApiError> {
+        if index.settings().price_list_format.is_none() {
+            return Ok(());
+        } else if !self.is_shop() {
+            return self.check_search_key(version, index_uid);
         }
         refuse_access(format!(
             "The index `{index_uid}` has `priceListFormat`, so neither a tenant token nor an API key \
@@ -91,7 +118,8 @@ impl PriceAccess {
     /// Returns the lists that apply to a search of `index` whose parameter is `requested`.
     pub(crate) fn select_lists<'a>(
         &'a self,
-        index: &IndexView,
+        version: &Version,
+        (index_uid, index): (&str, &IndexView),
         requested: &'a PriceLists,
     ) -> Result<&'a [String], ApiError> {
         if !requested.is_empty() && self.is_shop() {
@@ -100,6 +128,13 @@ impl PriceAccess {
             )?;
         }
         let Some(price_index_uid) = &index.settings().price_list_index else {
+            if self.has_lists() && version.is_former_catalog(index_uid) {
+                let message = format!(
+                    "Index `{index_uid}`: the `priceLists` of the API key or tenant token cannot \
+                     apply, because the index no longer has the setting `priceListIndex`."
+                );
+                return Err(ApiError::new(ErrorCode::InvalidSearchPriceLists, message));
+            }
             return Ok(&requested.0);
         };
         let named = self.token_lists.as_ref().unwrap_or(requested);
@@ -113,6 +148,8 @@ impl PriceAccess {
             )?;
         } else if self.key_indexes.as_ref().is_some_and(|it| !it.iter().any(matches_uid)) {
             refuse_access("Naming `priceLists` needs an API key that can search the price index.")?;
+        } else if self.token_lists.is_none() {
+            self.check_search_key(version, price_index_uid)?;
         }
         Ok(&named.0)
     }

@@ -30,11 +30,14 @@ pub fn format_id(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
-/// Whether the filter `attribute = "literal"` matches one `value` of a document.
+/// Whether the filter `attribute = literal`, with a string in quotes, matches one `value` of a document.
 fn is_equal(value: &Value, literal: &Value) -> bool {
-    let literal = format_id(literal).trim().to_lowercase();
+    let (number, literal) = (literal.as_f64(), format_id(literal).trim().to_lowercase());
     match value {
         Value::Number(number) => literal.parse().ok() == number.as_f64(),
+        Value::String(text) if number.is_some() => {
+            !text.starts_with("00") && text.parse().ok() == number
+        }
         Value::String(text) => text.trim().to_lowercase() == literal,
         Value::Bool(value) => value.to_string() == literal,
         _ => false,

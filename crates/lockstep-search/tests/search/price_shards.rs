@@ -8,6 +8,17 @@ use crate::harness::{TestEngine, create_cluster};
 use crate::sharded::{read_one_node, read_shards};
 
 #[test]
+fn every_shard_knows_a_former_catalog() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut engine = TestEngine::open(None);
+    engine.clusters = vec![create_cluster(directory.path(), 1..2, &Default::default())];
+    engine.add_index("parts", json!({"priceListIndex": "prices"}), json!([{"id": 1}]));
+    engine.update_settings("parts", &json!({"priceListIndex": null}));
+    let versions = engine.clusters[0].lock().unwrap().list_versions();
+    assert!(versions.len() > 1 && versions.iter().all(|it| it.is_former_catalog("parts")));
+}
+
+#[test]
 fn lists_apply_only_if_each_shard_of_the_catalog_has_all_prices() {
     let (first, second) = (Placement::from_shard(0), Placement::from_shard(1));
     let partitioned = Placement::from_shards(&[0, 1].into()).unwrap();

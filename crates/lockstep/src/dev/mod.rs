@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use tokio::process::Child;
 
 use crate::secret::MasterKeyOptions;
@@ -234,11 +235,21 @@ async fn load_sample(client: &Client) -> Result<()> {
     let submitter = TaskSubmitter::new(client, SAMPLE_TIMEOUT);
     let parts = sample::generate_parts();
     let price_rows = sample::generate_price_rows(&parts);
+    let settings_path = format!("{SAMPLE_INDEX_PATH}/settings");
+    let request = TaskRequest::from_json(Method::PATCH, settings_path, &sample::build_settings());
+    submitter.run_task(&request).await?;
+    // Each shard of the catalog needs the whole price index.
+    let stats = client.call_route(Method::GET, &format!("{SAMPLE_INDEX_PATH}/stats"), None).await?;
+    let mut price_index = json!({"uid": "prices", "primaryKey": "id"});
+    if let Some(shards) = stats["shards"].as_array() {
+        price_index["shards"] = json!(shards);
+        price_index["replicated"] = json!(shards.len() > 1);
+    }
     for (method, path, body) in [
-        (Method::PATCH, format!("{SAMPLE_INDEX_PATH}/settings"), sample::build_settings()),
+        (Method::POST, "/indexes".into(), price_index),
         (Method::POST, format!("{SAMPLE_INDEX_PATH}/documents"), parts),
         (Method::PATCH, "/indexes/prices/settings".into(), sample::build_price_index_settings()),
-        (Method::POST, "/indexes/prices/documents?primaryKey=id".into(), price_rows),
+        (Method::POST, "/indexes/prices/documents".into(), price_rows),
     ] {
         let request = TaskRequest::from_json(method, path, &body);
         submitter.run_task(&request).await?;

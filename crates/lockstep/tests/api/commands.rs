@@ -252,6 +252,36 @@ async fn dev_cluster_serves_the_sample_and_survives_a_killed_node() -> Result<()
 }
 
 #[tokio::test]
+async fn dev_cluster_with_shards_applies_the_lists_of_the_sample() -> Result<()> {
+    let is_free = |port: u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    for partition_count in ["1", "2"] {
+        // Apart from the ports of the other test of `dev`, which runs beside this one.
+        let base_port = (20_000 + (std::process::id() % 10_000 + 5000) as u16 % 10_000..32_000)
+            .find(|port| (0..6).chain(100..106).all(|offset| is_free(port + offset)))
+            .context("no free port range")?;
+        let mut dev = Command::new(BINARY)
+            .args(["dev", "--shards", "2", "--default-partitions", partition_count])
+            .args(["--base-port", &base_port.to_string()])
+            .stdout(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()?;
+        let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+        while !lines.next_line().await?.context("dev exited")?.contains("priceLists=north") {}
+        let client = Client::new("n1", &format!("http://127.0.0.1:{base_port}"), None)?;
+        let mut prices = Vec::new();
+        for query in ["", "&priceLists=north"] {
+            let path = format!("/indexes/parts/search?limit=1{query}");
+            let body = wait_until("n1 answers", async || client.get_json(&path).await).await?;
+            prices.push(body["hits"][0]["price"].as_f64());
+        }
+        assert!(prices[1].is_some() && prices[1] < prices[0], "{prices:?}");
+        kill_process(Pid::from_raw(dev.id().unwrap() as i32).unwrap(), Signal::INT)?;
+        assert!(timeout(DEFAULT_TIMEOUT, dev.wait()).await??.success());
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn recovered_files_belong_to_the_owner_of_the_data_directory() -> Result<()> {
     const NOBODY_UID: u32 = 65534;
     let (mut cluster, client) = start_cluster(1, &[]).await?;

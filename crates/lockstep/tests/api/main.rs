@@ -26,6 +26,7 @@ mod import_workbooks;
 mod large_uploads;
 mod limits;
 mod openapi;
+mod price_contracts;
 mod price_lists;
 mod price_rows;
 mod reads;

@@ -347,3 +347,56 @@ async fn no_route_gives_a_shop_the_rows_of_a_price_index() -> Result<()> {
     assert_eq!(master.get_json(&format!("{ROWS_PATH}/3")).await?["list"], "7");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_search_key_reads_contracts_only_if_it_names_the_price_index() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    load_catalog(&master).await?;
+    let keys = master.get_json("/keys").await?;
+    let is_default = |key: &&Value| key["name"] == "Default Search API Key";
+    let default_key = keys["results"].as_array().unwrap().iter().find(is_default).unwrap();
+    for (key, expected_status) in [
+        (default_key.clone(), 403),
+        (create_key(&master, &["search"], &["p*"]).await?, 403),
+        (create_key(&master, &["search"], &["parts", "prices"]).await?, 200),
+        (create_key(&master, &["*.get"], &["*"]).await?, 200),
+    ] {
+        let client = use_key(&master, &key)?;
+        for (path, body) in [
+            ("/indexes/prices/search", json!({})),
+            ("/indexes/prices/facet-search", json!({"facetName": "list"})),
+            (SEARCH_PATH, json!({"priceLists": [7]})),
+            ("/indexes/parts/facet-search", json!({"facetName": "brand", "priceLists": [7]})),
+            ("/multi-search", json!({"queries": [{"indexUid": "prices"}]})),
+            ("/multi-search", json!({"queries": [{"indexUid": "parts", "priceLists": [7]}]})),
+        ] {
+            // The result cache then has the response.
+            master.send_json(Method::POST, path, &body).await?.into_success()?;
+            let response = client.send_json(Method::POST, path, &body).await?;
+            assert_eq!(response.status, expected_status, "{path} {body} with {key}");
+        }
+        assert_eq!(search_prices(&client, "parts", json!({})).await?, json!([100, 50, 80]));
+        let tenant = use_token(&master, &key, json!({"parts": {"priceLists": [42]}}))?;
+        assert_eq!(search_prices(&tenant, "parts", json!({})).await?, json!([30, 50, 40]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shop_cannot_swap_rename_or_delete_the_price_index() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    load_catalog(&master).await?;
+    let shop =
+        use_key(&master, &create_shop_key(&master, &["*"], json!([42])).await?.into_success()?)?;
+    for (method, path, body) in [
+        (Method::POST, "/swap-indexes", json!([{"indexes": ["prices", "tools"]}])),
+        (Method::POST, "/swap-indexes", json!([{"indexes": ["tools", "prices"]}])),
+        (Method::POST, "/swap-indexes", json!([{"indexes": ["prices", "new"], "rename": true}])),
+        (Method::PATCH, "/indexes/prices", json!({"uid": "new"})),
+        (Method::DELETE, "/indexes/prices", Value::Null),
+    ] {
+        assert_error(&shop.send_json(method, path, &body).await?, 403, "invalid_api_key");
+    }
+    assert_eq!(search_prices(&shop, "parts", json!({})).await?, json!([30, 50, 40]));
+    Ok(())
+}

@@ -14,5 +14,7 @@ mod section;
 pub(crate) use id_key::IdKey;
 pub(crate) use list_rows::{FactorEntry, ListEntries, ListRows, NetEntry};
 pub use row::parse_list_id;
-pub(crate) use row::{PriceRow, PriceRule, parse_number, read_scalar_text};
+pub(crate) use row::{
+    PriceRow, PriceRule, create_row_error, has_other_spelling, parse_number, read_scalar_text,
+};
 pub(crate) use section::{ListKey, PriceSection, PriceSectionWriter};

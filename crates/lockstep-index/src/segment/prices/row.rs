@@ -68,23 +68,38 @@ fn parse_id<'a>(name: &str, json: &'a str) -> Result<&'a str, String> {
     })
 }
 
-/// Whether `object` has a value at a path that differs from `path` only in letter case.
-fn has_other_case(object: &str, path: &str, is_other_case: bool) -> bool {
+/// Whether `object` has a value at a path that differs from `path`, but not after `normalize`.
+pub(crate) fn has_other_spelling(object: &str, path: &str, normalize: fn(&str) -> String) -> bool {
+    find_other_spelling(object, (path, false), normalize)
+}
+
+/// `is_other` tells whether the path of `object` itself has another spelling.
+fn find_other_spelling(
+    object: &str,
+    (path, is_other): (&str, bool),
+    normalize: fn(&str) -> String,
+) -> bool {
     iterate_fields(object).filter(|field| field.value != "null").any(|field| {
         let name = field.name();
-        let lower_name = name.to_lowercase();
+        let normalized_name = normalize(&name);
         let mut ends = path.match_indices('.').map(|(end, _)| end).chain([path.len()]);
-        let Some(end) = ends.find(|&end| path[..end].to_lowercase() == lower_name) else {
+        let Some(end) = ends.find(|&end| normalize(&path[..end]) == normalized_name) else {
             return false;
         };
-        let is_other_case = is_other_case || path[..end] != name;
+        let is_other = is_other || path[..end] != name;
         match strip_parent_path(path, &path[..end]) {
-            None => is_other_case,
+            None => is_other,
             Some(rest) => {
-                field.value.starts_with('{') && has_other_case(field.value, rest, is_other_case)
+                field.value.starts_with('{')
+                    && find_other_spelling(field.value, (rest, is_other), normalize)
             }
         }
     })
+}
+
+/// `id` is escaped.
+pub(crate) fn create_row_error(id: &str, cause: &str) -> ApiError {
+    ApiError::new(ErrorCode::InvalidPriceRow, format!("The price row `{id}` is invalid: {cause}."))
 }
 
 fn read_group_values<'a>(
@@ -92,8 +107,10 @@ fn read_group_values<'a>(
     format: &PriceListFormat,
 ) -> Result<GroupValues<'a>, String> {
     let paths = format.group_attributes.iter().map(String::as_str);
-    if let Some(path) =
-        paths.clone().chain(["documentId", "price"]).find(|path| has_other_case(json, path, false))
+    if let Some(path) = paths
+        .clone()
+        .chain(["documentId", "price"])
+        .find(|path| has_other_spelling(json, path, str::to_lowercase))
     {
         return Err(format!("a factor row must not have `{path}` in another letter case"));
     }
@@ -140,9 +157,6 @@ impl<'a> PriceRow<'a> {
 
     /// Fails with `invalid_price_row` unless the document `json` with the escaped `id` is valid.
     pub fn validate(id: &str, json: &str, format: &PriceListFormat) -> Result<(), ApiError> {
-        PriceRow::parse(json, format).map(drop).map_err(|cause| {
-            let message = format!("The price row `{id}` is invalid: {cause}.");
-            ApiError::new(ErrorCode::InvalidPriceRow, message)
-        })
+        PriceRow::parse(json, format).map(drop).map_err(|cause| create_row_error(id, &cause))
     }
 }

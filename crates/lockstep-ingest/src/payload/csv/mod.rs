@@ -35,6 +35,7 @@ pub use self::header::split_type_suffix;
 use self::legacy_checks::UnmatchedQuoteCheck;
 pub(super) use self::respelling::respell_row;
 pub(super) use self::row_checks::check_csv_id;
+pub use self::row_checks::find_csv_id_problem;
 use self::row_parser::RowParser;
 use super::{Token, decode_utf8};
 use crate::document::SyntaxError;

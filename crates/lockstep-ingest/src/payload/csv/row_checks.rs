@@ -49,8 +49,7 @@ pub(in crate::payload) fn check_csv_id(
     id: &str,
     rules: CsvRules,
 ) -> Result<(), ApiError> {
-    let has_digit = id.bytes().any(|byte| byte.is_ascii_digit());
-    if has_digit && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-') {
+    if is_plain_id(id) {
         return Ok(());
     }
     let (code, problem) = if is_totals_row(document, id, rules) {
@@ -60,11 +59,7 @@ pub(in crate::payload) fn check_csv_id(
             ErrorCode::MalformedPayload,
             "is probably a note in an otherwise empty row (remove the row",
         )
-    } else if id.trim() != id {
-        (ErrorCode::InvalidDocumentId, "begins or ends with a space (remove the space")
-    } else if is_formatted_number(id) {
-        let problem =
-            "is probably a number that a spreadsheet has reformatted (export the column as text";
+    } else if let Some(problem) = find_csv_id_problem(id) {
         (ErrorCode::InvalidDocumentId, problem)
     } else {
         return Ok(());
@@ -72,6 +67,25 @@ pub(in crate::payload) fn check_csv_id(
     let message =
         format!("The id `{id}` {problem}, or upload the file as JSON if the id is right).");
     Err(ApiError::new(code, message))
+}
+
+fn is_plain_id(id: &str) -> bool {
+    id.bytes().any(|byte| byte.is_ascii_digit())
+        && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+}
+
+/// Says how a spreadsheet has padded or reformatted `id`, if it has. The text ends with advice in an
+/// open parenthesis.
+pub fn find_csv_id_problem(id: &str) -> Option<&'static str> {
+    if is_plain_id(id) {
+        None
+    } else if id.trim() != id {
+        Some("begins or ends with a space (remove the space")
+    } else {
+        is_formatted_number(id).then_some(
+            "is probably a number that a spreadsheet has reformatted (export the column as text",
+        )
+    }
 }
 
 /// Iterates over the JSON of the values that are neither empty nor `id`.

@@ -8,7 +8,9 @@ use lockstep_codec::bitsets::contains_bit;
 use smallvec::SmallVec;
 
 use super::SegmentPrices;
-use crate::columns::layout::{BLANK_CODE, BLANK_ELEMENT_CODE, FIRST_VALUE_CODE};
+use crate::columns::layout::{
+    BLANK_CODE, BLANK_ELEMENT_CODE, FIRST_VALUE_CODE, OBJECT_CODE, OTHER_CODE,
+};
 use crate::columns::rows::iterate_group_paths;
 use crate::columns::*;
 use crate::price_lists::{FactorBounds, FactorTable, Interval, NetPrice, RowRank, ValueIds};
@@ -75,11 +77,23 @@ impl<'a> Column<'a> {
         }
     }
 
-    fn read_prices(&self, ordinals: &[u32], mut visit: impl FnMut(usize, StoredPrice)) {
+    /// `has_only_value` decides for a document whose codes do not tell whether its number stands alone.
+    fn read_prices(
+        &self,
+        ordinals: &[u32],
+        has_only_value: impl Fn(u32) -> bool,
+        mut visit: impl FnMut(usize, StoredPrice),
+    ) {
         let (mut codes, numeric_codes) = ([0; BATCH_LENGTH], self.get_numeric_codes());
         let forward = self.open_forward();
         forward.visit_slots(ordinals, |index, slot| {
-            let code = forward.decode_slot(slot).exactly_one().ok();
+            // A dotted key such as `price.currency` adds `OBJECT_CODE` or `OTHER_CODE`. The latter
+            // also stands for an element that is no number.
+            let code = forward.decode_slot(slot).exactly_one().ok().or_else(|| {
+                let codes = || forward.decode_slot(slot).filter(|&code| code != OBJECT_CODE);
+                let code = codes().filter(|&code| code != OTHER_CODE).exactly_one().ok()?;
+                (codes().count() == 1 || has_only_value(ordinals[index])).then_some(code)
+            });
             codes[index] = code.filter(|code| numeric_codes.contains(code)).unwrap_or(0);
             lockstep_codec::encoding::prefetch_line(
                 self.bytes,
@@ -128,8 +142,13 @@ impl<'a> PricedField<'a> {
 
     fn read_stored_prices(&self, ordinals: &[u32], output: &mut [Option<StoredPrice>]) {
         let FieldView { base, .. } = &self.stored;
-        base.as_ref()
-            .inspect(|it| it.read_prices(ordinals, |index, price| output[index] = Some(price)));
+        let has_only_value = |ordinal| {
+            let buffer = &mut Vec::new();
+            self.find_stored_value(self.segment.read_document(ordinal, buffer)).is_some()
+        };
+        base.as_ref().inspect(|it| {
+            it.read_prices(ordinals, has_only_value, |index, price| output[index] = Some(price))
+        });
         if !self.stored.has_layers() {
             return;
         }
@@ -137,7 +156,9 @@ impl<'a> PricedField<'a> {
             if self.stored.is_patched(ordinal) {
                 *output = None;
                 let column = self.stored.get_column(self.stored.find_run(ordinal));
-                column.inspect(|it| it.read_prices(&[ordinal], |_, price| *output = Some(price)));
+                column.inspect(|it| {
+                    it.read_prices(&[ordinal], has_only_value, |_, price| *output = Some(price))
+                });
             }
         }
     }
@@ -241,16 +262,19 @@ impl<'a> PricedField<'a> {
         result
     }
 
+    /// Returns the JSON of the only value that the document `json` stores in the attribute.
+    fn find_stored_value<'j>(&self, json: &'j str) -> Option<&'j str> {
+        let field = iterate_fields(json).find(|field| field.name() == self.prices.get_attribute());
+        find_only_value(field?.value)
+    }
+
     /// Returns the price that a row gives to the document `json`.
     pub fn find_document_price(&self, ordinal: u32, json: &str) -> Option<Number> {
         let mut price = Price::Other;
         if self.prices.has_column {
             price = self.find_price(ordinal);
         } else {
-            let field =
-                iterate_fields(json).find(|field| field.name() == self.prices.get_attribute());
-            let value = field.and_then(|field| find_only_value(field.value));
-            let stored = value.and_then(parse_number).map(Number::from_f64);
+            let stored = self.find_stored_value(json).and_then(parse_number).map(Number::from_f64);
             let stored = stored.map(|number| StoredPrice { number, is_string: false });
             self.compute_prices(&[ordinal], &[stored], |_, result| price = result);
         }

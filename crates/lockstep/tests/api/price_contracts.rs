@@ -1,0 +1,237 @@
+//! Contracts as spreadsheets save them, imported by the command of docs/catalog.md.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use lockstep_bench::workload::Random;
+use lockstep_verify::Method;
+use rust_xlsxwriter::{Format, Workbook};
+use serde_json::json;
+
+use crate::import::Shop;
+use crate::support::*;
+
+const PART_IDS: [&str; 6] = ["BR-2001", "W 712/52", "4006381333931", "0451", "BP-1001", "A.7"];
+const GROUPS: [&str; 3] = ["wipers", "turbochargers", "Öl; Filter, \"premium\""];
+/// The lists of the generated contracts. A filter on any other attribute would take them in pairs.
+const LISTS: [&str; 4] = ["north", "North", "12.1", "12.10"];
+const STORED_CENTS: u64 = 200_000;
+
+async fn start_shop() -> Result<Shop> {
+    let shop = Shop::start().await?;
+    let format = json!({"attribute": "price", "groupAttributes": ["discountGroup"]});
+    let settings = json!({"priceListFormat": format});
+    shop.client.run_task(Method::PATCH, "/indexes/prices/settings", &settings).await?;
+    let settings = json!({"priceListIndex": "prices", "filterableAttributes": ["discountGroup"]});
+    shop.client.run_task(Method::PATCH, "/indexes/catalog/settings", &settings).await?;
+    let parts = PART_IDS.iter().zip(GROUPS.iter().cycle());
+    let parts = parts
+        .map(|(id, group)| json!({"id": id, "discountGroup": group, "price": STORED_CENTS / 100}));
+    shop.store_documents("catalog", parts.collect()).await?;
+    Ok(shop)
+}
+
+/// Returns the price of each of `PART_IDS` under `list`.
+async fn search_cents(shop: &Shop, list: &str) -> Result<Vec<f64>> {
+    let path = format!("/indexes/catalog/search?priceLists={list}");
+    let prices = collect_field(&shop.client.get_json(&path).await?["hits"], "price");
+    Ok(prices.iter().map(|price| (price.as_f64().unwrap() * 1e6).round() / 1e4).collect())
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Locale {
+    delimiter: u8,
+    decimal_mark: &'static str,
+    group_separator: &'static str,
+    currency: (&'static str, &'static str),
+}
+
+const LOCALES: [Locale; 6] = [
+    Locale { delimiter: b',', decimal_mark: ".", group_separator: ",", currency: ("$", "") },
+    Locale { delimiter: b'\t', decimal_mark: ".", group_separator: ",", currency: ("£", "") },
+    Locale { delimiter: b';', decimal_mark: ",", group_separator: ".", currency: ("", " €") },
+    Locale { delimiter: b',', decimal_mark: ",", group_separator: ".", currency: ("R$ ", "") },
+    Locale {
+        delimiter: b';',
+        decimal_mark: ",",
+        group_separator: "\u{202f}",
+        currency: ("", " €"),
+    },
+    Locale { delimiter: b';', decimal_mark: ".", group_separator: "’", currency: ("CHF ", "") },
+];
+
+/// The number format of the price column.
+#[derive(Clone, Copy, Debug)]
+struct AmountStyle {
+    has_groups: bool,
+    has_zero_cents: bool,
+    has_currency: bool,
+}
+
+impl Locale {
+    fn format_amount(self, cents: u64, style: AmountStyle) -> String {
+        let mut text = match cents / 100 {
+            units @ 1000.. if style.has_groups => {
+                format!("{}{}{:03}", units / 1000, self.group_separator, units % 1000)
+            }
+            units => units.to_string(),
+        };
+        if style.has_zero_cents || !cents.is_multiple_of(100) {
+            text += &format!("{}{:02}", self.decimal_mark, cents % 100);
+        }
+        let (prefix, suffix) = if style.has_currency { self.currency } else { ("", "") };
+        format!("{prefix}{text}{suffix}")
+    }
+}
+
+/// The columns are `id`, `list`, `documentId`, `discountGroup`, `price` and `factor`.
+#[derive(Debug)]
+struct ContractRow {
+    texts: [String; 4],
+    /// In hundredths.
+    amounts: [Option<u64>; 2],
+}
+
+struct Contract {
+    file_name: &'static str,
+    bytes: Vec<u8>,
+    /// The price of each of `PART_IDS`.
+    expected_cents: Vec<f64>,
+    is_unambiguous: bool,
+}
+
+/// Every list has the same rows in each revision, so that no revision deletes too many.
+fn generate_rows(random: &mut Random, list: &str) -> (Vec<ContractRow>, Vec<f64>) {
+    let mut rows = Vec::new();
+    let mut add_row = |document_id: &str, group: &str, amounts| {
+        let id = format!("{list}-{}", rows.len());
+        rows.push(ContractRow { texts: [&id, list, document_id, group].map(Into::into), amounts });
+    };
+    let percentages = [(); 3].map(|()| 40 + random.sample_below(60));
+    for (group, percentage) in [GROUPS[0], "", GROUPS[2]].into_iter().zip(percentages) {
+        add_row("", group, [None, Some(percentage)]);
+    }
+    let mut expected_cents =
+        Vec::from_iter(percentages.repeat(2).iter().map(|it| (STORED_CENTS * it / 100) as f64));
+    let has_cents = random.sample_percent(70);
+    for index in [0, 1, 2, 3].into_iter().map(|index| (index + list.len()) % PART_IDS.len()) {
+        let max_units = random.choose_item(&[100, 20_000]);
+        let cents = 100 * random.sample_below(max_units)
+            + random.sample_below(100) * u64::from(has_cents && random.sample_percent(50));
+        add_row(PART_IDS[index], "", [Some(cents), None]);
+        expected_cents[index] = cents as f64;
+    }
+    (rows, expected_cents)
+}
+
+/// Makes a change that a spreadsheet or its user may make, and that keeps the row's meaning.
+fn damage_cell(random: &mut Random, rows: &mut [ContractRow], header: &mut [&str; 6]) {
+    let barcode_row = rows.iter().position(|row| row.texts[2] == PART_IDS[2]);
+    match (random.sample_below(5), barcode_row) {
+        (0, _) => rows[3].texts[2].push(' '),
+        (1, _) => rows[4].texts[1].push('\u{a0}'),
+        (2, Some(row)) => rows[row].texts[2] = "4.00638E+12".into(),
+        (3, _) => header[3] = "Rabattgruppe",
+        _ => rows[1].texts[3] = " ".into(),
+    }
+}
+
+fn write_workbook(header: [&str; 6], rows: &[ContractRow]) -> Result<Vec<u8>> {
+    let (mut workbook, format) = (Workbook::new(), Format::new().set_num_format("#,##0.00"));
+    let sheet = workbook.add_worksheet().write_row(0, 0, header)?;
+    for (row_index, row) in (1..).zip(rows) {
+        sheet.write_row(row_index, 0, &row.texts)?;
+        for (column, amount) in (4..).zip(row.amounts) {
+            let Some(amount) = amount else { continue };
+            sheet.write_with_format(row_index, column, amount as f64 / 100.0, &format)?;
+        }
+    }
+    Ok(workbook.save_to_buffer()?)
+}
+
+fn generate_contract(random: &mut Random, list: &str) -> Result<Contract> {
+    let (mut rows, expected_cents) = generate_rows(random, list);
+    let mut header = random.choose_item(&[
+        ["id", "list", "documentId", "discountGroup", "price", "factor"],
+        ["id", "List", "Document ID", "Discount Group", "Price", "Factor"],
+        ["id", "LIST", "document_id", "discount_group", "PRICE", "FACTOR"],
+    ]);
+    let is_damaged = random.sample_percent(25);
+    if is_damaged {
+        damage_cell(random, &mut rows, &mut header);
+    }
+    if random.sample_percent(15) {
+        let bytes = write_workbook(header, &rows)?;
+        let is_unambiguous = !is_damaged;
+        return Ok(Contract { file_name: "contract.xlsx", bytes, expected_cents, is_unambiguous });
+    }
+    let locale = random.choose_item(&LOCALES);
+    let [has_groups, has_zero_cents, has_currency] =
+        [70, 30, 30].map(|it| random.sample_percent(it));
+    let style = AmountStyle { has_groups, has_zero_cents, has_currency };
+    let factor_style = AmountStyle { has_currency: false, ..style };
+    let preamble = random.choose_item(&["", "\u{feff}"]);
+    let mut writer = csv::WriterBuilder::new()
+        .delimiter(locale.delimiter)
+        .terminator(random.choose_item(&[csv::Terminator::CRLF, csv::Terminator::Any(b'\n')]))
+        .from_writer(preamble.as_bytes().to_vec());
+    writer.write_record(header)?;
+    for ContractRow { texts, amounts: [price, factor] } in &rows {
+        let amounts = [(price, style), (factor, factor_style)].map(|(amount, style)| {
+            amount.map(|amount| locale.format_amount(amount, style)).unwrap_or_default()
+        });
+        writer.write_record(texts.iter().chain(&amounts))?;
+    }
+    // `1.049` and `1,049` have two readings unless another price shows the decimal mark.
+    let prices = || rows.iter().filter_map(|row| row.amounts[0]);
+    let has_two_readings = has_groups
+        && [".", ","].contains(&locale.group_separator)
+        && !has_zero_cents
+        && prices().all(|cents| cents.is_multiple_of(100))
+        && prices().any(|cents| cents >= 100_000);
+    let is_unambiguous = !is_damaged && !has_two_readings;
+    let bytes = writer.into_inner()?;
+    Ok(Contract { file_name: "contract.csv", bytes, expected_cents, is_unambiguous })
+}
+
+#[tokio::test]
+async fn a_generated_contract_gives_its_exact_prices_or_changes_nothing() -> Result<()> {
+    let shop = start_shop().await?;
+    let mut expected =
+        BTreeMap::from(LISTS.map(|it| (it, vec![STORED_CENTS as f64; PART_IDS.len()])));
+    let mut refusal_count = 0;
+    for seed in 0..200 {
+        let random = &mut Random::from_key(&[seed]);
+        let list = random.choose_item(&LISTS);
+        let contract = generate_contract(random, list)?;
+        let text = String::from_utf8_lossy(&contract.bytes);
+        let old_rows = shop.client.get_json("/indexes/prices/documents?limit=100").await?;
+        let flags = format!("--index prices --delete-missing --filter list={list}");
+        match shop.import(contract.file_name, &contract.bytes, &flags).await {
+            Ok(_) => drop(expected.insert(list, contract.expected_cents)),
+            Err(error) => {
+                assert!(!contract.is_unambiguous, "seed {seed}: {error}\n{text}");
+                let rows = shop.client.get_json("/indexes/prices/documents?limit=100").await?;
+                assert_eq!(rows, old_rows, "seed {seed}");
+                refusal_count += 1;
+            }
+        }
+        for (list, cents) in &expected {
+            assert_eq!(search_cents(&shop, list).await?, *cents, "seed {seed}, {list}\n{text}");
+        }
+    }
+    assert!((20..100).contains(&refusal_count), "refusal_count is {refusal_count}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_import_knows_the_format_without_the_settings() -> Result<()> {
+    let shop = start_shop().await?;
+    let actions = ["documents.*", "tasks.get", "indexes.get", "stats.get"];
+    let key = create_key(&shop.client, &actions, &["prices"]).await?;
+    let csv = "id;list;Discount Group;factor\n1;a;wipers;0,5\n";
+    let flags = format!("--index prices --master-key {}", key["key"].as_str().unwrap());
+    shop.import("a.csv", csv, &flags).await?;
+    assert_eq!(search_cents(&shop, "a").await?[..2], [100_000.0, 200_000.0]);
+    Ok(())
+}

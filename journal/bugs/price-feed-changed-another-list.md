@@ -1,0 +1,15 @@
+# A feed for one price list changed another
+
+**Found by** independent model testers of price lists and of the catalog guide.
+
+**How it showed.** A full feed with `list = north` deleted the list `North`, `list = 12.1` deleted `12.10`, and `list = 042` deleted `42`. Two contracts that both numbered their rows from 1 replaced each other.
+
+**Cause.** Searches compared list ids by their bytes, and filters by value and without case. A feed's filter restricted only its deletions.
+
+**Fix.** The parser keeps the written text of literals on `list`. In a price index, `Filter::resolve_list_ids` turns them into `Condition::Spellings`, for reads on the receiving node and for tasks in `TaskRules::select_documents`. A filtered feed fails if it writes or replaces a row of a list that its filter does not name (`FeedLists`). `lockstep import` without a mode refuses such a replacement too.
+
+**Tests.** `a_filter_compares_list_ids_exactly` and `a_feed_for_one_list_changes_no_row_of_another`.
+
+**Cost.** A filtered read looks up its index once more. The new condition is the last variant of the message between shards, so a 0.4.0 node fails only on a filter on `list` of a price index in its shard.
+
+**Rejected.** Refusing a list id that a filter cannot tell from a stored one would leave existing pairs unprotected. Forbidding every change of a row's list would refuse a feed of all lists that numbers its rows anew.
