@@ -320,6 +320,7 @@ impl Engine {
             });
         }
         run.finish_run(&mut version);
+        version.record_former_catalogs(&update.base, batch);
         let position = AppliedPosition {
             batch_uid: batch.uid,
             task_uid: batch.tasks[batch.tasks.len() - 1].uid,

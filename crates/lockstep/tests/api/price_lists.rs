@@ -349,6 +349,40 @@ async fn no_route_gives_a_shop_the_rows_of_a_price_index() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_former_catalog_shows_a_shop_no_stored_prices() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    load_catalog(&master).await?;
+    let shop_key = create_shop_key(&master, &["*"], json!([42])).await?.into_success()?;
+    let signing_key = create_key(&master, &["search"], &["*"]).await?;
+    let token = use_token(&master, &signing_key, json!({"*": {"priceLists": [42]}}))?;
+    let shops = [use_key(&master, &shop_key)?, token];
+    let (parts, settings) = (
+        json!([{"id": "A", "brand": "Bosch", "price": 100}]),
+        json!({"priceListIndex": "prices", "filterableAttributes": ["brand", "category"]}),
+    );
+    for (uid, method, path, body) in [
+        ("a", Method::POST, "/swap-indexes", json!([{"indexes": ["a", "tools"]}])),
+        ("b", Method::PATCH, "/indexes/b/settings", json!({"priceListIndex": null})),
+        ("c", Method::DELETE, "/indexes/c/settings", Value::Null),
+        ("d", Method::DELETE, "/indexes/d", Value::Null),
+        ("e", Method::PATCH, "/indexes/e", json!({"uid": "renamed"})),
+    ] {
+        let [settings_path, search_path, documents_path] =
+            ["settings", "search", "documents"].map(|route| format!("/indexes/{uid}/{route}"));
+        master.run_task(Method::PATCH, &settings_path, &settings).await?;
+        master.run_task(method, path, &body).await?;
+        master.run_task(Method::POST, &documents_path, &parts).await?;
+        assert_eq!(search_prices(&master, uid, json!({"limit": 1})).await?, json!([100]));
+        for shop in &shops {
+            assert_error(&shop.get(&search_path).await?, 400, "invalid_search_price_lists");
+        }
+        master.run_task(Method::PATCH, &settings_path, &settings).await?;
+        assert_eq!(search_prices(&shops[0], uid, json!({"limit": 1})).await?, json!([30]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_search_key_reads_contracts_only_if_it_names_the_price_index() -> Result<()> {
     let (_cluster, master) = start_cluster(1, &[]).await?;
     load_catalog(&master).await?;
