@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use croaring::Bitmap;
-use lockstep_types::{ApiError, ErrorCode};
+use lockstep_types::{ApiError, ENGINE_VERSION, ErrorCode};
 use serde_json::Value;
 
 use super::condition::Condition;
 use super::{ElementRules, Expression, Filter, WorkScale};
 use crate::IndexView;
 use crate::columns::FieldView;
+use crate::migration::TaskRules;
 
 const ERROR_CODE: ErrorCode = ErrorCode::InvalidDocumentFilter;
 
@@ -27,12 +28,7 @@ pub fn parse_deletion_filter(json: &Value) -> Result<Filter, ApiError> {
 
 /// Makes every check of a deletion by `json` in `index`, without evaluating the filter.
 pub fn check_deletion_filter(index: &IndexView, json: &Value) -> Result<Filter, ApiError> {
-    let filter = parse_deletion_filter(json)?;
-    ElementRules::new(index.settings(), ERROR_CODE).check_deletion_filter(&filter)?;
-    filter.validate(index.settings(), ERROR_CODE)?;
-    WorkScale::new(index).check_deletion_work(&filter)?;
-    check_negations(index, &filter)?;
-    Ok(filter)
+    Filter::parse_for_task(index, json, TaskRules { engine_version: ENGINE_VERSION })
 }
 
 /// Returns the documents of each segment that a deletion by `json` removes.
@@ -41,6 +37,20 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
 }
 
 impl Filter {
+    /// Like [`check_deletion_filter`], for a task with `rules`.
+    pub(crate) fn parse_for_task(
+        index: &IndexView,
+        json: &Value,
+        rules: TaskRules,
+    ) -> Result<Self, ApiError> {
+        let filter = parse_deletion_filter(json)?;
+        ElementRules::new(index.settings(), ERROR_CODE).check_deletion_filter(&filter, rules)?;
+        filter.validate(index.settings(), ERROR_CODE)?;
+        WorkScale::new(index).check_deletion_work(&filter)?;
+        check_negations(index, &filter)?;
+        Ok(filter)
+    }
+
     /// Refuses a deletion with `NOT IN []`, which spares no document. It is checked before a task
     /// is registered, so logged tasks keep their outcome.
     pub fn check_negated_lists(&self) -> Result<(), ApiError> {

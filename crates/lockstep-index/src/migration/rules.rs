@@ -59,6 +59,22 @@ impl TaskRules {
         self.engine_version <= 2 && label == IndexLabel::VERSION_2
     }
 
+    /// The rows of a full feed without the `version` parameter take the newest version among them.
+    pub fn raises_feed_rows(self) -> bool {
+        self.engine_version <= 4
+    }
+
+    /// A versioned filter counts each document that it deletes as outdated.
+    pub fn counts_deletions_as_outdated(self) -> bool {
+        self.engine_version <= 4
+    }
+
+    /// A deletion's filter is refused if any `AND` joins conditions on a declared array, and not only
+    /// the top-level one.
+    pub fn checks_nested_conjunctions(self) -> bool {
+        self.engine_version >= 5
+    }
+
     /// Returns the label of an index that the task creates.
     pub fn get_index_label(self) -> IndexLabel {
         if self.engine_version <= 2 { IndexLabel::VERSION_2 } else { IndexLabel::LATER }

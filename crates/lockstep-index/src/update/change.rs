@@ -18,7 +18,7 @@ use super::indexes::create_primary_key_conflict;
 use super::key_case::{check_header_case, check_update_case};
 use super::keyed_payload::{IdList, KeyedPayload};
 use super::summary::{ChangeSummary, check_deleted_fraction, check_field_count};
-use crate::filter::{Filter, check_deletion_filter};
+use crate::filter::Filter;
 use crate::migration::TaskRules;
 use crate::parallel::map_in_parallel;
 use crate::payload::{CsvRules, DocumentPayload, RecordConverter, parse_json_payload};
@@ -102,7 +102,8 @@ impl DocumentChange {
             _ => panic!("{operation:?} changes no documents"),
         };
         let filter = filter.map(Arc::new);
-        let versions = versions.with_payload((operation, payload), row_versions, filter.clone());
+        let versions =
+            versions.with_payload((operation, payload), row_versions, filter.clone(), rules);
         let mut change = Self { rows, partition: None, filter, rules, versions };
         change.partition = index.get_partition().map(|it| (it.clone(), change.list_own_rows(it)));
         Ok(change)
@@ -191,7 +192,10 @@ impl DocumentChange {
             }
         }
         self.versions.begin_task(index)?;
-        self.filter.as_ref().map(|filter| check_deletion_filter(index, filter)).transpose()
+        self.filter
+            .as_ref()
+            .map(|filter| Filter::parse_for_task(index, filter, self.rules))
+            .transpose()
     }
 
     pub(super) fn check_version_lead(&self, enqueued_at: TimestampMicros) -> Result<(), ApiError> {

@@ -104,8 +104,9 @@ impl PreparedChange {
         let max_change_count =
             MIN_REBASED_CHANGE_COUNT.max((self.input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
         let has_same_rules = |(index, _): (IndexView, _)| {
-            let oldest = change.versions.get_oldest_version(base);
-            base.metadata.versions.has_same_rules(&index.metadata.versions, oldest)
+            let (oldest, feed_version) =
+                (change.versions.get_oldest_version(base), change.versions.get_feed_version());
+            base.metadata.versions.has_same_rules(&index.metadata.versions, oldest, feed_version)
         };
         (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
             && base.schema.has_same_text(&index.schema)

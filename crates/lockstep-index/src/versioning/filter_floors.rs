@@ -103,6 +103,8 @@ pub(crate) type PendingState = (usize, String);
 pub(super) struct FilterFloors {
     pub groups: Vec<FilterGroup>,
     pub newest_version: WriteVersion,
+    /// The version of the task, if it is a full feed whose rows have several.
+    pub feed_version: Option<WriteVersion>,
     /// The known arrivals of the tasks in `groups`, by version and `feed_hash`.
     arrivals: BTreeMap<(WriteVersion, u64), ArrivalRange>,
     /// The last of `arrivals` at each version.
@@ -113,11 +115,17 @@ pub(super) struct FilterFloors {
 
 impl FilterFloors {
     /// Collects the floors of `index` that can affect a task whose oldest write has `version`.
-    pub fn new(index: &IndexView, version: Option<WriteVersion>) -> Self {
+    pub fn new(
+        index: &IndexView,
+        version: Option<WriteVersion>,
+        feed_version: Option<WriteVersion>,
+    ) -> Self {
         let (state, mut groups) = (&index.metadata.versions, BTreeMap::<_, FilterGroup>::new());
         let mut available_bytes = MAX_PARSED_PATH_BYTES;
         let mut available_group_bytes = MAX_GROUP_PATH_BYTES;
-        for floor in state.iterate_feed_floors(version).filter(|_| state.keeps_history()) {
+        let is_read =
+            |it: &&FeedFloor| state.keeps_history() && !it.yields_to_feed(it.version, feed_version);
+        for floor in state.iterate_feed_floors(version).filter(is_read) {
             let Some(filter) = parse_floor_filter(floor) else { continue };
             let remaining_bytes = available_bytes.checked_sub(count_path_bytes(&filter));
             available_bytes = remaining_bytes.unwrap_or(available_bytes);
@@ -143,8 +151,12 @@ impl FilterFloors {
         let groups =
             Vec::from_iter(groups.into_iter().map(|(paths, group)| FilterGroup { paths, ..group }));
         let newest_version = groups.iter().map(|group| group.newest_version).max();
-        let mut result =
-            Self { groups, newest_version: newest_version.unwrap_or_default(), ..Self::default() };
+        let mut result = Self {
+            groups,
+            newest_version: newest_version.unwrap_or_default(),
+            feed_version,
+            ..Self::default()
+        };
         let floors = result.groups.iter().flat_map(|group| &group.floors);
         for (task, range) in floors.flat_map(FeedFloor::iterate_arrivals) {
             let Some(range) = range.filter(|_| Some(task.0) > version) else { continue };

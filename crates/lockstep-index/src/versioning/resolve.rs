@@ -50,7 +50,10 @@ impl WriteRules<'_> {
         }
         let old_stamp = match (&self.versions, stored) {
             (Some(rules), Some(stored)) => rules.decode_stamp(stored.json, stored.stamp),
-            (Some(rules), None) => rules.get_absent_stamp(id),
+            (Some(rules), None) => rules.get_absent_stamp(id, |floor| {
+                Some(floor) <= self.filter_floors.feed_version
+                    && writes.iter().all(|write| write.version.is_some_and(|it| it < floor))
+            }),
             (None, _) => Stamp::from_replacement(WriteVersion::LOWEST),
         };
         result.newest_version = old_stamp.get_newest_version();
@@ -58,7 +61,7 @@ impl WriteRules<'_> {
             match self.find_overriding_write(stored.is_some(), writes, result.newest_version) {
                 Some((Action::Delete, floor)) => return Ok(create_tombstone(floor)),
                 Some((Action::Replace(document), version)) => {
-                    (document, Stamp::from_replacement(version))
+                    (document, old_stamp.replace_fields(version))
                 }
                 Some((Action::Update(document), version)) => {
                     let stamp = Stamp::from_fields(old_stamp.floor, std::iter::once(version));

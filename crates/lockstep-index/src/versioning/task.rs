@@ -105,6 +105,10 @@ pub(crate) struct TaskVersions {
     pub attribute: Option<String>,
     /// The version of every write and deletion, if they do not have their own.
     fixed: Option<ParsedVersion>,
+    /// Whether the task is a full feed in which some row lacks the version `fixed` of the deletions.
+    has_mixed_versions: bool,
+    /// Whether the task's floors are marked as those of a full feed.
+    marks_feed_floors: bool,
     /// `None` for a deletion.
     method: Option<WriteMethod>,
     rows: RowVersions,
@@ -133,6 +137,8 @@ impl TaskVersions {
         Ok(Self {
             attribute,
             fixed: operation.get_version().map(parse_version).transpose()?,
+            has_mixed_versions: false,
+            marks_feed_floors: false,
             method: None,
             rows: RowVersions::default(),
             selection_kind: None,
@@ -146,14 +152,21 @@ impl TaskVersions {
         (operation, payload): (&IndexOperation, &VerifiedPayload),
         rows: RowVersions,
         filter: Option<Arc<Value>>,
+        rules: TaskRules,
     ) -> Self {
         self.selection_kind = filter.is_some().then_some(SelectionKind::Deletion);
         if let IndexOperation::WriteDocuments { method, skip_creation, full_feed, .. } = operation {
             self.method = Some(*method);
             if full_feed.is_some() {
+                let is_mixed =
+                    |it: VersionRange| it.oldest < it.newest || rows.has_unversioned_rows;
+                self.marks_feed_floors = !rules.raises_feed_rows();
+                self.has_mixed_versions = !rules.raises_feed_rows()
+                    && self.fixed.is_none()
+                    && rows.get_range().is_some_and(is_mixed);
                 self.selection_kind = Some(match method {
-                    WriteMethod::Replace => SelectionKind::ReplaceFeed,
-                    WriteMethod::Update => SelectionKind::UpdateFeed,
+                    WriteMethod::Replace if !self.has_mixed_versions => SelectionKind::ReplaceFeed,
+                    _ => SelectionKind::UpdateFeed,
                 });
                 self.fixed = self.fixed.or(rows.get_range().map(|it| (it.kind, it.newest)));
             }
@@ -169,6 +182,20 @@ impl TaskVersions {
         self.fixed.map(|(_, version)| version)
     }
 
+    /// The version of every row, if they do not have their own.
+    fn get_common_version(&self) -> Option<ParsedVersion> {
+        self.fixed.filter(|_| !self.has_mixed_versions)
+    }
+
+    /// The version of a full feed whose rows have several. No feed up to that version deletes them.
+    pub fn get_feed_version(&self) -> Option<WriteVersion> {
+        self.get_fixed_version().filter(|_| self.has_mixed_versions)
+    }
+
+    pub fn marks_feed_floors(&self) -> bool {
+        self.marks_feed_floors
+    }
+
     pub fn parse_filter(&self) -> Option<Filter> {
         parse_deletion_filter(self.filter.as_ref()?).ok()
     }
@@ -176,7 +203,7 @@ impl TaskVersions {
     /// The kind, the oldest and the newest of the versions that the task gives.
     fn get_version_range(&self) -> Option<(VersionKind, WriteVersion, WriteVersion)> {
         let row_range = || self.rows.get_range().map(|it| (it.kind, it.oldest, it.newest));
-        self.fixed.map(|(kind, version)| (kind, version, version)).or_else(row_range)
+        self.get_common_version().map(|(kind, version)| (kind, version, version)).or_else(row_range)
     }
 
     /// The lowest version of a write that the floor of a filter can affect, if there is such a write.
@@ -184,18 +211,22 @@ impl TaskVersions {
         let oldest = self.get_version_range().map(|(_, oldest, _)| oldest);
         match (self.method, index.metadata.versions.keeps_history()) {
             (None, false) => None,
-            (Some(_), true) if self.fixed.is_none() && self.rows.has_empty_versions => {
+            (Some(_), true)
+                if self.get_common_version().is_none() && self.rows.has_empty_versions =>
+            {
                 Some(WriteVersion::LOWEST)
             }
             // An update records which filters with its own version have arrived.
-            (Some(WriteMethod::Update), true) if self.filter.is_none() => {
+            (Some(WriteMethod::Update), true)
+                if self.filter.is_none() || self.has_mixed_versions =>
+            {
                 oldest.map(WriteVersion::get_predecessor)
             }
             _ => oldest,
         }
     }
 
-    /// Returns `None` unless the task is a filtered `PUT` feed.
+    /// Returns `None` unless the task is a filtered feed of [`SelectionKind::UpdateFeed`].
     fn compute_feed_hash(&self) -> Option<u64> {
         let (filter, token) = (self.filter.as_ref()?.as_str()?, self.time_token?);
         (self.selection_kind == Some(SelectionKind::UpdateFeed)).then(|| hash_feed(filter, token))
@@ -204,7 +235,7 @@ impl TaskVersions {
     /// Whether the stamps that the task writes to `index` contain its time.
     fn stores_task_time(&self, index: &IndexView) -> bool {
         self.attribute.is_some()
-            && self.fixed.is_none()
+            && self.get_common_version().is_none()
             && index.metadata.versions.uses_times()
             && self.rows.has_unversioned_rows
     }
@@ -255,7 +286,8 @@ impl TaskVersions {
     }
 
     pub fn collect_filters(&self, index: &IndexView) -> TaskFilters {
-        let mut floors = FilterFloors::new(index, self.get_oldest_version(index));
+        let mut floors =
+            FilterFloors::new(index, self.get_oldest_version(index), self.get_feed_version());
         let has_floor = (self.fixed.is_some() || self.stores_task_time(index))
             && index.metadata.versions.keeps_history();
         let filter = has_floor.then(|| self.parse_filter()).flatten();
@@ -271,7 +303,7 @@ impl TaskVersions {
             _ => Action::Replace(row),
         };
         let read_row_version = || Some(read_version(row, rules.versions?.attribute).ok()??.1);
-        let version = self.get_fixed_version().or_else(read_row_version);
+        let version = self.get_common_version().map(|it| it.1).or_else(read_row_version);
         let lowest = || self.is_version_empty(rules, row).then_some(WriteVersion::LOWEST);
         let feed_hash = rules.filter_paths.and_then(|_| self.compute_feed_hash());
         Write { action, version: version.or_else(lowest), filter_paths: None, feed_hash }
@@ -285,7 +317,7 @@ impl TaskVersions {
     /// Whether `row` has a version of unknown age, which counts as the lowest.
     pub fn is_version_empty(&self, rules: &WriteRules, row: &str) -> bool {
         self.rows.has_empty_versions
-            && self.fixed.is_none()
+            && self.get_common_version().is_none()
             && (rules.versions)
                 .is_some_and(|it| it.state.keeps_history() && has_empty_version(row, it.attribute))
     }
@@ -318,6 +350,7 @@ impl TaskVersions {
             return Ok(());
         }
         let time_token = self.time_token.filter(|_| stores_task_time);
+        let floors = (floors, self.marks_feed_floors);
         state.record_floors((files, &mut index.floors), floors, time_token, enqueued_at)
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stored::{
     FloorCondition, FloorEntry, History, IndexVersions, RemovedDocument, Stamp, TaskTime,
-    VersionRules, decode_floor, decode_floor_condition,
+    VersionRules, decode_floor, decode_floor_condition, is_token_key,
 };
 use crate::merge::PATCH_GARBAGE_WEIGHT;
 use crate::segment::{Patch, SegmentBuilder, hash_document_id};
@@ -60,7 +60,7 @@ impl IndexView {
         let payloads = create_rules(self).into_iter().flat_map(move |rules| {
             let floors = self.floors.iterate_entries().map(|(id, value)| (id, decode_floor(value)));
             // The other entries are the times of tokens, which the exported stamps no longer have.
-            let mut floors = floors.filter(|(_, floor)| floor.expiry_day.is_some());
+            let mut floors = floors.filter(|(id, _)| !is_token_key(id));
             let addresses = self.segments.iter().flat_map(|segment| {
                 let ordinals = segment.live().iter();
                 let stamped = ordinals.filter(|ordinal| !segment.get_versions(*ordinal).is_empty());

@@ -22,8 +22,8 @@ const TASK_COUNT: usize = 150;
 const DEFAULT_SEED_COUNT: u64 = 40;
 
 /// By default seed, the most tasks that may fail as too late. It is 0 for the other default seeds.
-const MAX_REFUSAL_COUNTS: [(u64, usize); 9] =
-    [(5, 2), (7, 2), (8, 5), (17, 1), (22, 1), (25, 1), (26, 3), (31, 1), (38, 2)];
+const MAX_REFUSAL_COUNTS: [(u64, usize); 10] =
+    [(5, 2), (7, 2), (8, 5), (17, 1), (22, 1), (25, 1), (26, 3), (29, 1), (31, 2), (38, 2)];
 
 /// The state after one task.
 struct Expectation {
@@ -321,6 +321,12 @@ fn rows_of_cluster_version_2_share_their_time_in_seed_119() {
 #[test]
 fn keys_have_the_order_of_the_model_in_seed_1901() {
     run_seed(1901, ENGINE_VERSION, false);
+}
+
+/// Each seed has lost the record that a feed named a document, or has kept a floor of an older feed.
+#[test]
+fn rows_of_a_feed_keep_their_versions_in_rare_seeds() {
+    [112, 169, 289, 409].into_iter().for_each(|seed| run_seed(seed, ENGINE_VERSION, false));
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod change_log;
 mod combined_tasks;
 mod dotted_keys;
 mod equivalence;
+mod feed_rows;
 mod floors;
 mod generator;
 mod harness;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use lockstep_types::{ErrorCode, IndexOperation, WriteMethod};
 use serde_json::{Value, json};
 
@@ -84,6 +85,10 @@ impl ModelIndex {
                     || replay.matched_filters.contains(rank) && !self.log.is_exempt(id, *rank)
             });
             self.log.deleted_writes.insert(id.to_owned(), writes);
+        }
+        if let Some(floor) = replay.floor.filter(|_| replay.fields.is_empty()) {
+            self.log.record_tombstone(id, floor, position.is_some());
+            self.log.forget_listings(id, Some(floor));
         }
         let keys = keys.iter().chain(replay.fields.keys());
         let document = Value::from_iter(
@@ -190,8 +195,9 @@ impl ModelIndex {
         }
         let row_versions =
             Vec::from_iter(rows.iter().map(|row| self.read_version(&row[VERSION_ATTRIBUTE])));
-        let version =
-            version.or(full_feed.as_ref().and(*row_versions.iter().max().unwrap_or(&None)));
+        let newest = full_feed.as_ref().and(*row_versions.iter().max().unwrap_or(&None));
+        let is_mixed = version.is_none() && newest.is_some() && !row_versions.iter().all_equal();
+        let (row_parameter, version) = (version, version.or(newest));
         let filter = full_feed.as_ref().and_then(|feed| feed.filter.clone());
         let covered_count = self.count_covered_documents(filter.as_deref(), version)?;
         let mut ids = Vec::from_iter(rows.iter().map(|row| get_id(&row["id"])));
@@ -204,12 +210,21 @@ impl ModelIndex {
         for id in &ids {
             let writes =
                 rows.iter().zip(&row_versions).filter(|(row, _)| get_id(&row["id"]) == *id);
-            let mut writes = Vec::from_iter(writes.map(|(row, own)| (row, version.or(*own))));
+            let mut writes = Vec::from_iter(writes.map(|(row, own)| (row, row_parameter.or(*own))));
             if self.log.has_times != Some(false) {
                 writes.sort_by_key(|(_, version)| version.is_none());
             }
             let (mut keys, mut is_applied) = (self.list_keys(id), false);
-            for (row, version) in writes {
+            let newest_row = writes.iter().map(|(_, it)| it.unwrap_or((i64::MAX, 0))).max();
+            if is_mixed && keys.is_empty() {
+                self.log.restore_id(id, newest_row.unwrap(), version.unwrap());
+            }
+            for (row, own_version) in writes {
+                if let Some(own_version) = own_version.filter(|_| is_mixed) {
+                    let start =
+                        self.log.replay_writes(id).floor.max(Some((own_version, usize::MAX)));
+                    self.log.exempt_from_feeds(id, start.unwrap(), version.unwrap());
+                }
                 let (mut row, old_floor) = (row.clone(), self.log.replay_writes(id).floor);
                 if method == WriteMethod::Update
                     && row["size"].is_object()
@@ -217,7 +232,7 @@ impl ModelIndex {
                 {
                     row["size"]["width"] = width;
                 }
-                let rank = self.log_write(id, version, time, Effect::Row(method, row.clone()));
+                let rank = self.log_write(id, own_version, time, Effect::Row(method, row.clone()));
                 let replay = self.log.replay_writes(id);
                 is_applied |= replay.has_write(rank, &row);
                 let mut row_keys = Vec::from_iter(row.as_object().unwrap().keys().cloned());
@@ -239,6 +254,9 @@ impl ModelIndex {
 
         let Some(feed) = full_feed else { return Ok(indexed_count) };
         let effect = Effect::Filter { filter, named_ids: ids, method: Some(method) };
+        self.log
+            .mixed_feeds
+            .extend(version.filter(|_| is_mixed).map(|it| (it, self.log.arrival_count + 1)));
         let deleted_count = self.log_filter(effect, version, time)?;
         if deleted_count * 1_000_000 > covered_count * feed.max_deleted_millionths as usize {
             return Err(ErrorCode::MaxDeletedFractionExceeded);
@@ -310,6 +328,7 @@ impl ModelIndex {
         }
         let version = self.read_version(&json!(operation.get_version()));
         let old_documents = self.documents.clone();
+        self.log.is_feed_task = matches!(operation, WriteDocuments { full_feed: Some(_), .. });
         match operation {
             WriteDocuments { .. } => {
                 return self.log_rows(payload.as_array().unwrap(), operation, version, time);

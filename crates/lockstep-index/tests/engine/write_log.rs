@@ -110,6 +110,11 @@ pub struct WriteLog {
     pub deleted_writes: BTreeMap<String, Vec<(Rank, Effect)>>,
     /// By id, the version and the filter of each task that has deleted its document.
     pub filtered_deletions: BTreeMap<String, BTreeSet<(Version, String)>>,
+    /// The feeds whose rows have several versions.
+    pub mixed_feeds: BTreeSet<Rank>,
+    /// By id, its last deletion and whether that was a feed's.
+    pub tombstones: BTreeMap<String, (Rank, bool)>,
+    pub is_feed_task: bool,
     /// The last unversioned write.
     pub unversioned_rank: Option<Rank>,
     /// Whether two unversioned rows of one id both take `enqueuedAt`, as in a feed or a large payload. Otherwise
@@ -160,6 +165,58 @@ impl WriteLog {
         self.drop_unused_exemptions(id);
     }
 
+    /// Makes a row at `version` of the feed at `feed_version` apply to the absent `id`, unless a
+    /// newer deletion or a newer feed has removed that id.
+    pub fn restore_id(&mut self, id: &str, version: Version, feed_version: Version) {
+        let is_overridden = |rank: &Rank| version < rank.0 && rank.0 <= feed_version;
+        let Some(floor) = self.replay_writes(id).floor.filter(is_overridden) else { return };
+        let deletion = match self.tombstones.get(id) {
+            Some((rank, true)) if is_overridden(rank) => None,
+            Some((rank, _)) if version < rank.0 => return,
+            tombstone => tombstone.map(|(rank, _)| (*rank, Effect::Deletion)),
+        };
+        self.writes.insert(id.to_owned(), Vec::from_iter(deletion));
+        self.forget_listings(id, None);
+        self.exempt_from_feeds(id, (version, usize::MAX), floor.0);
+    }
+
+    /// Exempts `id` from the feeds above `start`, up to `end`.
+    pub fn exempt_from_feeds(&mut self, id: &str, start: Rank, end: Version) {
+        let feeds = self.filters.iter().filter(|(rank, effect)| {
+            start < *rank
+                && rank.0 <= end
+                && matches!(effect, Effect::Filter { method: Some(_), .. })
+        });
+        self.exemptions.entry(id.to_owned()).or_default().extend(feeds.map(|(rank, _)| *rank));
+    }
+
+    /// Follows a task that has left `id` absent with `floor`.
+    pub fn record_tombstone(&mut self, id: &str, floor: Rank, was_stored: bool) {
+        let is_feed = match self.filters.iter().find(|(rank, _)| *rank == floor) {
+            Some((_, Effect::Filter { filter: None, .. })) if !was_stored => return,
+            Some((_, Effect::Filter { method, .. })) => method.is_some(),
+            _ => was_stored && self.is_feed_task,
+        };
+        if was_stored || self.tombstones.get(id).is_none_or(|(old, _)| old.0 != floor.0) {
+            self.tombstones.insert(id.to_owned(), (floor, is_feed));
+        }
+    }
+
+    /// Makes the feeds above `floor` cover the absent `id`, if their rows have several versions or they
+    /// have no filter.
+    pub fn forget_listings(&mut self, id: &str, floor: Option<Rank>) {
+        for (rank, effect) in self.filters.iter_mut().filter(|(rank, _)| Some(*rank) > floor) {
+            if let Effect::Filter { named_ids, filter, .. } = effect {
+                if self.mixed_feeds.contains(rank) {
+                    named_ids.retain(|named| named != id);
+                }
+                if filter.is_none() {
+                    self.exemptions.entry(id.to_owned()).or_default().remove(rank);
+                }
+            }
+        }
+    }
+
     pub fn drop_unused_exemptions(&mut self, id: &str) {
         let matched = self.replay_writes(id).matched_filters;
         self.exemptions.entry(id.to_owned()).or_default().retain(|rank| matched.contains(rank));
@@ -184,7 +241,9 @@ impl WriteLog {
                 Effect::Filter { filter: None, method: Some(WriteMethod::Replace), .. }
             )
         });
-        let replacements = replacements.filter(|(rank, _)| !self.timed_feeds.contains(rank));
+        let replacements = replacements.filter(|(rank, _)| {
+            !self.timed_feeds.contains(rank) && !self.mixed_feeds.contains(rank)
+        });
         let stored = parse_version(&document[VERSION_ATTRIBUTE]).map_or(LOWEST, |it| it.0);
         let version = replacements.map(|(rank, _)| rank.0).fold(stored, Ord::max);
         let effect = Effect::Row(WriteMethod::Replace, document.clone());

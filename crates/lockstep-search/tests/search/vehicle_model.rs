@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use serde_json::Value;
 
 /// The years in which the model looks for a value of a range.
@@ -16,6 +16,7 @@ pub enum Condition {
     Shop(u64),
     Not(Box<Self>),
     Or(Vec<Self>),
+    And(Vec<Self>),
     /// `fits.{...}` with these operands of `AND`.
     Braces(Vec<Self>),
 }
@@ -73,6 +74,7 @@ impl Condition {
             Self::Shop(shop) => format!("shop = {shop}"),
             Self::Not(operand) => format!("NOT ({})", operand.format_text(prefix)),
             Self::Or(operands) => format!("({})", join(operands, prefix, " OR ")),
+            Self::And(operands) => format!("({})", join(operands, prefix, " AND ")),
             Self::Braces(operands) => format!("fits.{{{}}}", join(operands, "", " AND ")),
         }
     }
@@ -88,17 +90,21 @@ impl Condition {
             Self::Shop(_) => unreachable!("no element has a shop"),
             Self::Not(operand) => !operand.matches_element(element),
             Self::Or(operands) => operands.iter().any(|it| it.matches_element(element)),
-            Self::Braces(operands) => operands.iter().all(|it| it.matches_element(element)),
+            Self::And(operands) | Self::Braces(operands) => {
+                operands.iter().all(|it| it.matches_element(element))
+            }
         }
     }
 
-    /// `elements` are those of `document` that the condition can see.
-    fn matches_document(&self, document: &Value, elements: &[&Value]) -> bool {
+    /// Returns the disjunctive normal form. It does not look into braces and negations.
+    fn list_alternatives(&self) -> Vec<Vec<Self>> {
         match self {
-            Self::Shop(shop) => document["shop"] == *shop,
-            Self::Not(operand) => !operand.matches_document(document, elements),
-            Self::Or(operands) => operands.iter().any(|it| it.matches_document(document, elements)),
-            _ => elements.iter().any(|element| self.matches_element(element)),
+            Self::Or(operands) => operands.iter().flat_map(Self::list_alternatives).collect(),
+            Self::And(operands) => {
+                let lists = operands.iter().map(Self::list_alternatives);
+                lists.multi_cartesian_product().map(|parts| parts.concat()).collect()
+            }
+            _ => vec![vec![self.clone()]],
         }
     }
 
@@ -173,13 +179,32 @@ impl Filters {
     }
 
     pub fn matches_document(&self, document: &Value) -> bool {
-        let (all, visible) = (list_elements(&document["fits"]), self.list_visible(document));
-        let has_element = |group: &Vec<&Condition>| {
-            visible.iter().any(|element| group.iter().all(|it| it.matches_element(element)))
-        };
-        self.list_groups().iter().all(has_element)
-            && self.tenant.iter().all(|it| it.matches_document(document, &all))
-            && self.request.iter().all(|it| it.matches_document(document, &visible))
+        self.matches_elements(document, &self.list_visible(document))
+    }
+
+    /// The conditions that are not the tenant's read only the `visible` elements of `document`.
+    fn matches_elements(&self, document: &Value, visible: &[&Value]) -> bool {
+        let all = list_elements(&document["fits"]);
+        let [tenant, request, query] = [&self.tenant, &self.request, &self.query]
+            .map(|it| Condition::And(it.clone()).list_alternatives());
+        iproduct!(tenant, request, query).any(|(tenant, request, query)| {
+            let is_requested = request.iter().chain(&query).any(Condition::is_element_condition);
+            let elements = if is_requested { visible } else { &all };
+            let matches_other = |condition: &Condition, elements: &[&Value]| match condition {
+                Condition::Shop(shop) => document["shop"] == *shop,
+                Condition::Not(operand) => {
+                    let negated = Self { request: vec![(**operand).clone()], ..Self::default() };
+                    !negated.matches_elements(document, elements)
+                }
+                _ => true,
+            };
+            let has_element = |group: &Vec<&Condition>| {
+                elements.iter().any(|element| group.iter().all(|it| it.matches_element(element)))
+            };
+            tenant.iter().all(|it| matches_other(it, &all))
+                && request.iter().all(|it| matches_other(it, visible))
+                && Self { tenant, request, query, ..*self }.list_groups().iter().all(has_element)
+        })
     }
 }
 

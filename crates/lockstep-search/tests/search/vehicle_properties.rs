@@ -55,7 +55,7 @@ fn generate_fits(random: &mut Random, year_count: u64) -> Value {
     }
 }
 
-fn generate_document(random: &mut Random, id: u64, year_count: u64) -> Value {
+pub fn generate_document(random: &mut Random, id: u64, year_count: u64) -> Value {
     let fits = generate_fits(random, year_count);
     let mut name = vec![sample_skewed(random, &TITLE_WORDS).to_owned()];
     let named = list_elements(&fits).into_iter().take(1).flat_map(|it| [&it["make"], &it["model"]]);
@@ -65,7 +65,7 @@ fn generate_document(random: &mut Random, id: u64, year_count: u64) -> Value {
     json!({"id": id, "name": name.join(" "), "fits": fits, "shop": shop, "family": family})
 }
 
-fn generate_condition(random: &mut Random, is_in_braces: bool, depth: u32) -> Condition {
+pub fn generate_condition(random: &mut Random, is_in_braces: bool, depth: u32) -> Condition {
     let generate_operands = |random: &mut Random, is_in_braces| {
         let count = 1 + random.sample_below(2);
         (0..=count).map(|_| generate_condition(random, is_in_braces, depth - 1)).collect()
@@ -95,11 +95,11 @@ fn generate_words(random: &mut Random) -> Vec<String> {
     (0..random.choose_item(&[0, 0, 0, 1, 2, 2, 3, 3, 4])).map(|_| generate_word(random)).collect()
 }
 
-fn format_filter(conditions: &[Condition]) -> Value {
+pub fn format_filter(conditions: &[Condition]) -> Value {
     conditions.iter().map(|condition| condition.format_text("fits.")).collect()
 }
 
-fn run_search(engine: &TestEngine, body: &Value, filters: &Filters) -> Value {
+pub fn run_search(engine: &TestEngine, body: &Value, filters: &Filters) -> Value {
     let tenant = (!filters.tenant.is_empty()).then(|| format_filter(&filters.tenant));
     let mut restrictions = Restrictions::new(tenant.as_ref(), Default::default()).unwrap();
     if filters.hides_elements {

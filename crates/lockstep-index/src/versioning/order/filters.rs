@@ -115,7 +115,11 @@ impl<'a> VersionedDocument<'a> {
             for (floor, tied) in
                 candidates.into_iter().map(|(index, tied)| (&group.floors[index], tied))
             {
-                if floor.dropped_version > start && floor.dropped_version >= tied.unwrap_or(first) {
+                let yields = |version| floor.yields_to_feed(version, filter_floors.feed_version);
+                if floor.dropped_version > start
+                    && floor.dropped_version >= tied.unwrap_or(first)
+                    && !yields(floor.dropped_version)
+                {
                     matches.push(FilterMatch {
                         version: first,
                         is_certain: false,
@@ -153,7 +157,8 @@ impl<'a> VersionedDocument<'a> {
                     };
                     Some(FilterMatch { version, is_certain, group_index, floor })
                 };
-                matches.extend(floor.iterate_arrivals().filter(is_in_range).find_map(create_match));
+                let tasks = floor.iterate_arrivals().filter(|((version, _), _)| !yields(*version));
+                matches.extend(tasks.filter(is_in_range).find_map(create_match));
             }
         }
         matches.into_iter().min_by_key(FilterMatch::get_sort_key)

@@ -21,6 +21,15 @@ impl<'a> VersionedDocument<'a> {
     ) -> Result<(), ApiError> {
         let version = self.rules.select_version(write, self.newest);
         if version < self.floor && !self.insert_below_floor(write, version, result)? {
+            // The feed has named the document, although its row is outdated.
+            let feed = self.rules.filter_floors.feed_version.zip(write.feed_hash);
+            if let Some((feed_version, feed_hash)) = feed
+                && feed_version > self.floor
+                && self.editor.get_field_count() > 0
+            {
+                self.record_earlier_arrivals(feed_version);
+                self.history.record_feed(feed_version, feed_hash);
+            }
             result.is_outdated = true;
             return Ok(());
         }
@@ -53,7 +62,8 @@ impl<'a> VersionedDocument<'a> {
         }
         if let Some(feed_hash) = write.feed_hash {
             // A row without a version can be above the time of its feed.
-            let feed_version = self.rules.select_version(write, WriteVersion::LOWEST);
+            let feed_version = (self.rules.filter_floors.feed_version)
+                .unwrap_or_else(|| self.rules.select_version(write, WriteVersion::LOWEST));
             self.history.record_feed(feed_version, feed_hash);
         }
         self.precedes_dropped_filter |= write.version.is_some()
@@ -65,7 +75,9 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         result.is_applied |= is_applied;
-        result.is_outdated |= is_outdated || !is_applied;
+        let sets_fields = !matches!(write.action, Action::Delete)
+            || self.rules.task_rules.counts_deletions_as_outdated();
+        result.is_outdated |= is_outdated || sets_fields && !is_applied;
         Ok(())
     }
 

@@ -20,28 +20,38 @@ pub(super) enum TieOrder {
 impl VersionedDocument<'_> {
     /// Records which filters with `version` arrived before `write`, which is not yet inserted.
     pub(super) fn record_arrival(&mut self, write: &Write, version: WriteVersion) {
+        let feed_version =
+            write.feed_hash.map(|_| self.rules.filter_floors.feed_version.unwrap_or(version));
+        if let Some(feed_version) = feed_version.filter(|it| *it != version) {
+            self.record_earlier_arrivals(feed_version);
+        }
         let (Action::Update(row), Some(_)) = (write.action, write.version) else { return };
-        // The `FeedFloor` of a filtered feed has the arrival of its rows.
-        let arrival = match write.feed_hash {
-            Some(_) => None,
-            None => self.rules.filter_floors.get_last_arrival(version),
-        };
-        if (arrival.is_some() || write.feed_hash.is_some())
-            && version <= self.newest
-            && self.get_timeline().iterate_write_versions().contains(&version)
+        // The `FeedFloor` of a filtered feed has the arrival of the rows with its version.
+        let is_feed_row = feed_version == Some(version);
+        let arrival = self.rules.filter_floors.get_last_arrival(version).filter(|_| !is_feed_row);
+        if (arrival.is_some() || is_feed_row)
+            && self.record_earlier_arrivals(version)
+            && iterate_fields(row).any(|field| self.may_overwrite_value(field, version))
         {
-            if !self.history.ties.iter().any(|(other, _)| *other == version)
-                && !self.history.feeds.iter().any(|(other, _)| *other == version)
-            {
-                self.history.record_tie(version, 0);
-            }
-            if iterate_fields(row).any(|field| self.may_overwrite_value(field, version)) {
-                self.history.overwritten_tie = self.history.overwritten_tie.max(version);
-            }
+            self.history.overwritten_tie = self.history.overwritten_tie.max(version);
         }
         if let Some(arrival) = arrival {
             self.history.record_tie(version, arrival);
         }
+    }
+
+    /// Returns whether the document has writes at `version`. If they have no recorded arrival, they
+    /// preceded every filter with that version.
+    pub(super) fn record_earlier_arrivals(&mut self, version: WriteVersion) -> bool {
+        let has_writes = version <= self.newest
+            && self.get_timeline().iterate_write_versions().contains(&version);
+        if has_writes
+            && !self.history.ties.iter().any(|(other, _)| *other == version)
+            && !self.history.feeds.iter().any(|(other, _)| *other == version)
+        {
+            self.history.record_tie(version, 0);
+        }
+        has_writes
     }
 
     /// Whether `field` at `version` may change a recorded value that was written at that version.

@@ -11,7 +11,8 @@ const MAX_OLDER_VERSION_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum SelectionKind {
-    /// A `PUT` feed, which sets no floor for the ids that it names. Also a feed of unknown method.
+    /// A feed that sets no floor at its version for the ids that it names: a `PUT` feed, or one whose
+    /// rows have several versions. Also a feed of unknown method.
     #[default]
     UpdateFeed,
     ReplaceFeed,
@@ -28,7 +29,7 @@ pub(crate) struct FeedFloor {
     pub(super) expiry_day: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub kind: SelectionKind,
-    /// For a `PUT` feed, the result of [`hash_feed`].
+    /// For [`SelectionKind::UpdateFeed`], the result of [`hash_feed`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub feed_hash: u64,
     /// The `version` and `feed_hash` of the other tasks with the filter, ascending.
@@ -54,6 +55,15 @@ impl FeedFloor {
             (json, SelectionKind::Deletion) => serde_json::from_str(json).ok(),
             (text, _) => Some(text.into()),
         }
+    }
+
+    /// Whether the task at `version` spares the rows of the full feed at `feed_version`.
+    pub fn yields_to_feed(
+        &self,
+        version: WriteVersion,
+        feed_version: Option<WriteVersion>,
+    ) -> bool {
+        self.kind != SelectionKind::Deletion && Some(version) <= feed_version
     }
 
     /// Iterates over the recorded versions with their `feed_hash`, ascending.

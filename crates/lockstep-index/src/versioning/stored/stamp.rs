@@ -38,6 +38,14 @@ impl Stamp {
         Self { floor, runs, history: History::default() }
     }
 
+    /// The stamp after a replacement at `version`, which is not below any field. The newer feeds
+    /// have still named the document.
+    pub fn replace_fields(&self, version: WriteVersion) -> Self {
+        let mut stamp = Self::from_replacement(version);
+        stamp.history.feeds.extend(self.history.feeds.iter().filter(|(feed, _)| *feed > version));
+        stamp
+    }
+
     pub fn with_history(self, mut history: History) -> Self {
         if history.unknown_below <= self.floor {
             history.unknown_below = WriteVersion::LOWEST;
@@ -50,7 +58,9 @@ impl Stamp {
         if self.get_newest_version() == self.floor {
             // A floor with a condition can fall below the writes that have its version.
             let History { condition, mut feeds, mut ties, overwritten_tie, .. } = history;
-            feeds.retain(|(version, _)| condition.is_some() && *version == self.floor);
+            feeds.retain(|(version, _)| {
+                *version > self.floor || condition.is_some() && *version == self.floor
+            });
             ties.retain(|(version, _)| condition.is_some() && *version == self.floor);
             history = History { condition, feeds, ties, overwritten_tie, ..History::default() };
         }

@@ -38,8 +38,9 @@ const MAX_FEED_FILTER_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FloorEntry {
     version: WriteVersion,
-    /// `None` for the time of a token, which stamps refer to for as long as they exist.
-    pub expiry_day: Option<u64>,
+    /// `None` for the time of a token, which stamps refer to for as long as they exist. From cluster
+    /// version 5 on, also for an id that a full feed has deleted.
+    expiry_day: Option<u64>,
 }
 
 /// The part of a [`VersionState`] that another index can adopt.
@@ -235,10 +236,18 @@ impl VersionState {
         })
     }
 
-    /// Whether a task whose oldest row has `version` resolves alike under both states.
-    pub fn has_same_rules(&self, other: &Self, version: Option<WriteVersion>) -> bool {
+    /// Whether a task whose oldest row has `version` resolves alike under both states. The task may
+    /// be a full feed at `feed_version`.
+    pub fn has_same_rules(
+        &self,
+        other: &Self,
+        version: Option<WriteVersion>,
+        feed_version: Option<WriteVersion>,
+    ) -> bool {
+        let is_read =
+            |it: &&FeedFloor| it.filter.is_none() || !it.yields_to_feed(it.version, feed_version);
         let [left, right] = [self, other].map(|state| {
-            let floors = state.iterate_feed_floors(version).map(|it| {
+            let floors = state.iterate_feed_floors(version).filter(is_read).map(|it| {
                 (&it.filter, it.kind, Vec::from_iter(it.iterate_arrivals()), it.dropped_version)
             });
             (
@@ -306,11 +315,15 @@ impl VersionState {
     }
 
     /// Stores the floors of distinct absent ids, and the time of `time_token`, for a task that was
-    /// enqueued at `time`. Then drops the floors that have expired.
+    /// enqueued at `time`. Then drops the floors that have expired. `is_feed` marks the floors as
+    /// those of a full feed.
     pub fn record_floors<'a>(
         &mut self,
         (files, table): (&FileStore, &mut FloorTable),
-        floors: impl Iterator<Item = (&'a str, WriteVersion, Option<&'a FloorCondition>)>,
+        (floors, is_feed): (
+            impl Iterator<Item = (&'a str, WriteVersion, Option<&'a FloorCondition>)>,
+            bool,
+        ),
         time_token: Option<u64>,
         time: TimestampMicros,
     ) -> io::Result<()> {
@@ -321,7 +334,7 @@ impl VersionState {
         let token_entry = token_key.as_deref().map(|key| (key, token_entry, None));
         let floors = floors.map(|(id, floor, condition)| {
             let version = floor.resolve_token(|_| task_version);
-            (id, FloorEntry { version, expiry_day: Some(expiry_day) }, condition)
+            (id, FloorEntry { version, expiry_day: (!is_feed).then_some(expiry_day) }, condition)
         });
         self.insert_floors(files, table, floors.chain(token_entry))?;
         if self.keeps_history {

@@ -1,7 +1,8 @@
 //! How one task reads and writes the versions of an index.
 
-use super::{VersionState, decode_floor, decode_floor_condition, format_token_key};
+use super::{FloorEntry, VersionState, decode_floor, decode_floor_condition, format_token_key};
 use crate::segment::FloorTable;
+use crate::versioning::stored::feed_floor::SelectionKind;
 use crate::versioning::stored::history::History;
 use crate::versioning::stored::intervals::PastValue;
 use crate::versioning::stored::large_objects::create_past_value;
@@ -48,16 +49,44 @@ impl VersionRules<'_> {
     }
 
     /// The stamp of an id without a document. It omits the floors of filtered feeds.
-    pub fn get_absent_stamp(&self, id: &str) -> Stamp {
+    /// It also omits those of full feeds whose versions satisfy `is_overridden`.
+    pub fn get_absent_stamp(
+        &self,
+        id: &str,
+        is_overridden: impl Fn(WriteVersion) -> bool,
+    ) -> Stamp {
         let feed_floor = self.state.feed_floors.iter().find(|floor| floor.filter.is_none());
-        let feed_floor = feed_floor.map_or(WriteVersion::LOWEST, |floor| floor.version);
-        let value = self.floors.get(id).filter(|value| decode_floor(value).version >= feed_floor);
+        let feed_floor = feed_floor.map(|floor| floor.version).filter(|it| !is_overridden(*it));
+        let feed_floor = feed_floor.unwrap_or(WriteVersion::LOWEST);
+        let value = self.floors.get(id).filter(|value| {
+            let version = decode_floor(value).version;
+            version >= feed_floor && !(is_overridden(version) && self.is_feed_floor(value))
+        });
         let Some(value) = value else { return Stamp::from_replacement(feed_floor) };
         let mut stamp = Stamp::from_replacement(decode_floor(value).version);
-        let Some(mut condition) = decode_floor_condition(value) else { return stamp };
+        // `resolve_versions` would raise the floor to that of an overridden feed.
+        let min_version = self.state.min_version;
+        let is_raised = stamp.floor <= min_version && is_overridden(min_version);
+        let Some(mut condition) = decode_floor_condition(value).filter(|_| !is_raised) else {
+            return stamp;
+        };
         condition.newest_removed = condition.newest_removed.max(feed_floor);
         stamp.history.condition = Some(condition);
         self.resolve_versions(stamp)
+    }
+
+    /// Whether a full feed has set the floor in `value`, an entry of the floor table. A late write
+    /// that repeats a filter does not mark it, but gives it a condition and that filter's version.
+    fn is_feed_floor(&self, value: &[u8]) -> bool {
+        let FloorEntry { version, expiry_day } = decode_floor(value);
+        if expiry_day.is_none() || decode_floor_condition(value).is_none() {
+            return expiry_day.is_none();
+        }
+        let mut deletions =
+            self.state.feed_floors.iter().filter(|it| it.kind == SelectionKind::Deletion);
+        !deletions.any(|it| {
+            version <= it.dropped_version || it.iterate_versions().any(|task| task.0 == version)
+        })
     }
 
     fn get_table_version(&self, key: &str) -> WriteVersion {

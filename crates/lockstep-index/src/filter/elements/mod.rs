@@ -1,19 +1,26 @@
 //! Rewrites the filters of a read for the arrays of `elementAttributes`. docs/vehicles.md has the rules.
 //!
-//! - The positive conditions on an array that a top-level `AND` joins become one element condition,
-//!   in the filters of the tenant, the request and the query together. Each `array.{...}` of one filter
-//!   remains an element of its own, which must satisfy the others' conditions too.
-//! - If there is such a condition, it alone selects the elements that facets, sorting and hits use.
+//! - The positive conditions on an array that `AND` joins hold for one element, at any depth, in the
+//!   filters of the tenant, the request and the query together. Each `array.{...}` of one filter
+//!   remains an element of its own, which must satisfy the others' conditions too. The operand of a
+//!   `NOT` joins no condition outside it.
+//! - If the top-level `AND` has a condition on an array, it alone selects the elements that facets,
+//!   sorting and hits use. Otherwise the braces do.
 //! - A condition on a range reads its bounds in one element.
 //! - In a hidden array, the request's conditions read only the elements that the tenant's filter selects.
+
+mod actions;
+mod conjunctions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use lockstep_types::{ApiError, ErrorCode};
 
+use self::conjunctions::{Conjunct, Resolver};
 use super::{Expression, Filter, MAX_CONDITION_COUNT};
+use crate::migration::TaskRules;
 use crate::{Settings, get_top_level_name};
 
 /// The limit after shared conditions are repeated in each element condition.
@@ -30,29 +37,6 @@ pub struct ElementRules<'a> {
     /// The `matchedElements` of a tenant token. They count as declared too.
     pub hidden_arrays: &'a [String],
     pub error_code: ErrorCode,
-}
-
-/// The top-level conditions on one array.
-#[derive(Default)]
-struct ArrayConditions {
-    dotted: Operands,
-    /// By filter, the contents of its element conditions.
-    braced: BTreeMap<usize, Operands>,
-    /// Whether a filter other than the tenant's has one.
-    is_requested: bool,
-}
-
-/// A top-level operand that is no condition on one array.
-struct OtherConjunct {
-    expression: Arc<Expression>,
-    is_tenant: bool,
-    reads_stored_prices: bool,
-}
-
-#[derive(Default)]
-struct Conjuncts<'a> {
-    arrays: BTreeMap<&'a str, ArrayConditions>,
-    others: Vec<OtherConjunct>,
 }
 
 impl<'a> ElementRules<'a> {
@@ -84,43 +68,20 @@ impl<'a> ElementRules<'a> {
         tenant: Option<&Filter>,
         requested: &[Option<&Filter>],
     ) -> Result<Option<Filter>, ApiError> {
-        let visible = self.find_visible_elements(tenant)?;
-        let mut conjuncts = Conjuncts::default();
+        let mut conjuncts = Vec::new();
         for (source, filter) in [tenant].iter().chain(requested).enumerate() {
             if let Some(filter) = filter {
                 self.add_conjuncts(
-                    &self.replace_ranges(&filter.0),
-                    (source, false),
+                    Conjunct::new(self.replace_ranges(&filter.0), source),
                     &mut conjuncts,
                 );
             }
         }
-        let mut operands = Operands::new();
-        for OtherConjunct { expression, is_tenant, reads_stored_prices } in &conjuncts.others {
-            let visible = if *is_tenant { &BTreeMap::new() } else { &visible };
-            let expression = self.resolve_other(expression, &conjuncts.arrays, visible)?;
-            operands.push(match reads_stored_prices {
-                true => Expression::Stored(vec![expression]).into(),
-                false => expression,
-            });
-        }
-        for (array, ArrayConditions { mut dotted, braced, is_requested }) in conjuncts.arrays {
-            // A top-level condition of the tenant is among these, and implies that they are visible.
-            let is_implied = !is_requested || self.has_top_level_condition(tenant, array);
-            dotted.extend(visible.get(array).filter(|_| !is_implied).cloned());
-            let mut groups = vec![Vec::from_iter((!dotted.is_empty()).then(|| join_all(dotted)))];
-            for braced in braced.values() {
-                self.check_condition_count(groups.len() * braced.len())?;
-                let extend_group = |(group, inner): (&Operands, &Arc<Expression>)| {
-                    group.iter().chain([inner]).cloned().collect()
-                };
-                groups = iproduct!(&groups, braced).map(extend_group).collect();
-            }
-            operands.extend(groups.into_iter().map(|it| require_element(array, join_all(it))));
-        }
-        let Some(expression) = (!operands.is_empty()).then(|| join_all(operands)) else {
+        let resolver = Resolver::new(self, self.find_visible_elements(tenant)?, &conjuncts);
+        if conjuncts.is_empty() {
             return Ok(None);
-        };
+        }
+        let expression = resolver.resolve_top_level(&conjuncts)?;
         let mut condition_count = 0;
         expression.visit_conditions(&mut |_, _| {
             condition_count += 1;
@@ -140,7 +101,11 @@ impl<'a> ElementRules<'a> {
 
     /// Refuses the filter of a deletion if the declared arrays change its matches. A deletion's filter
     /// also applies to later writes, so its meaning must not depend on a setting.
-    pub(super) fn check_deletion_filter(self, filter: &Filter) -> Result<(), ApiError> {
+    pub(super) fn check_deletion_filter(
+        self,
+        filter: &Filter,
+        rules: TaskRules,
+    ) -> Result<(), ApiError> {
         filter.visit_paths(|path, _| {
             let Some([lower, upper]) = self.settings.find_range_bounds(path) else { return Ok(()) };
             Err(self.create_error(format!(
@@ -148,12 +113,11 @@ impl<'a> ElementRules<'a> {
                  `{upper}` in an element condition."
             )))
         })?;
-        let mut conjuncts = Conjuncts::default();
-        self.add_conjuncts(&filter.0, (0, false), &mut conjuncts);
-        let is_joined = |it: &ArrayConditions| it.dotted.len() + it.braced.len() > 1;
-        let Some((array, _)) = conjuncts.arrays.iter().find(|(_, it)| is_joined(it)) else {
-            return Ok(());
+        let array = match rules.checks_nested_conjunctions() {
+            true => self.find_joined_array(&filter.0),
+            false => self.find_top_level_joined_array(&filter.0),
         };
+        let Some(array) = array else { return Ok(()) };
         Err(self.create_error(format!(
             "The filter of a deletion joins several conditions on `{array}`, which is in \
              `elementAttributes`. Write `{array}.{{a AND b}}` if one element must satisfy them, or \
@@ -200,12 +164,6 @@ impl<'a> ElementRules<'a> {
         self.hidden_arrays.iter().map(find_condition).collect()
     }
 
-    fn has_top_level_condition(self, filter: Option<&Filter>, array: &str) -> bool {
-        let mut conjuncts = Conjuncts::default();
-        filter.inspect(|filter| self.add_conjuncts(&filter.0, (0, false), &mut conjuncts));
-        conjuncts.arrays.contains_key(array)
-    }
-
     fn replace_ranges(self, expression: &Arc<Expression>) -> Arc<Expression> {
         match &**expression {
             Expression::Condition { path, condition } => {
@@ -215,37 +173,6 @@ impl<'a> ElementRules<'a> {
                 Expression::Range { bounds: bounds.into(), condition: condition.clone() }.into()
             }
             _ => expression.map_operands(|operand| self.replace_ranges(operand)).into(),
-        }
-    }
-
-    /// Adds the top-level operands of `expression`, which belongs to the filter at index `source`.
-    fn add_conjuncts(
-        self,
-        expression: &Arc<Expression>,
-        (source, reads_stored_prices): (usize, bool),
-        conjuncts: &mut Conjuncts<'a>,
-    ) {
-        if let Expression::And(operands) | Expression::Stored(operands) = &**expression
-            && self.affects_expression(expression)
-        {
-            let is_stored = reads_stored_prices || matches!(**expression, Expression::Stored(_));
-            return operands
-                .iter()
-                .for_each(|it| self.add_conjuncts(it, (source, is_stored), conjuncts));
-        }
-        let Some((array, inner, has_braces)) = self.convert_to_element(expression) else {
-            let (expression, is_tenant) = (expression.clone(), source == 0);
-            return conjuncts.others.push(OtherConjunct {
-                expression,
-                is_tenant,
-                reads_stored_prices,
-            });
-        };
-        let conditions = conjuncts.arrays.entry(array).or_default();
-        conditions.is_requested |= source > 0;
-        match has_braces {
-            true => conditions.braced.entry(source).or_default().push(inner),
-            false => conditions.dotted.push(inner),
         }
     }
 
@@ -274,41 +201,6 @@ impl<'a> ElementRules<'a> {
         let is_one_element = !has_braces || matches!(**expression, Expression::Or(_));
         let inner = join(operands.into_iter().map(|it| it.1).collect());
         is_one_element.then(|| (array, inner.into(), has_braces))
-    }
-
-    /// Resolves the conditions of an expression that keeps its meaning for the whole document.
-    fn resolve_other(
-        self,
-        expression: &Arc<Expression>,
-        top_level: &BTreeMap<&str, ArrayConditions>,
-        visible: &BTreeMap<&str, Arc<Expression>>,
-    ) -> Result<Arc<Expression>, ApiError> {
-        let Some(path) = expression.get_path() else {
-            let mut error = None;
-            let resolved = expression.map_operands(|operand| {
-                let result = self.resolve_other(operand, top_level, visible);
-                result.map_err(|it| error = Some(it)).unwrap_or_else(|()| operand.clone())
-            });
-            return error.map_or(Ok(resolved.into()), Err);
-        };
-        let Some(array) = self.find_array(path) else { return Ok(expression.clone()) };
-        let (inner, has_braces) = match (&**expression, visible.contains_key(array)) {
-            (Expression::Elements { inner, .. }, _) if path == array => (inner, true),
-            (_, true) if path == array => {
-                return Err(self.create_error(format!(
-                    "A condition on `{array}` itself is not allowed, because `matchedElements` of \
-                     the tenant token hides some of its elements. Name a field of the elements."
-                )));
-            }
-            (Expression::Condition { .. }, false) => return Ok(expression.clone()),
-            _ => (expression, false),
-        };
-        let operands = visible.get(array).into_iter().chain([inner]).cloned().collect();
-        let condition = require_element(array, join_all(operands));
-        if has_braces && !top_level.contains_key(array) {
-            return Ok(condition);
-        }
-        Ok(negate_twice(condition))
     }
 }
 

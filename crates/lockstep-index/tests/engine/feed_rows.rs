@@ -1,0 +1,134 @@
+//! Full feeds without the `version` parameter, whose rows have their own versions.
+
+use itertools::{Itertools, iproduct};
+use lockstep_types::{ENGINE_VERSION, ErrorCode, IndexOperation};
+use serde_json::{Value, json};
+
+use crate::harness::{INDEX_UID, Task, TestEngine};
+use crate::versions::{create_engine, list_values};
+
+type FeedKind = (fn(Value) -> Task, Option<&'static str>);
+
+fn list_feed_kinds() -> impl Iterator<Item = FeedKind> {
+    let methods: [fn(Value) -> Task; 2] = [Task::replace_documents, Task::update_documents];
+    iproduct!(methods, [None, Some("supplier = north")])
+}
+
+fn create_row(id: &str, price: u32, version: u32) -> Value {
+    json!({ "id": id, "supplier": "north", "price": price, "v": version })
+}
+
+fn create_feed((create_upload, filter): FeedKind, rows: &[(&str, u32, u32)]) -> Task {
+    let rows = rows.iter().map(|&(id, price, version)| create_row(id, price, version));
+    create_upload(rows.collect()).into_full_feed(filter, 1_000_000)
+}
+
+/// Returns `outdatedDocuments` of the last task. All must succeed.
+fn apply_tasks(engine: &TestEngine, tasks: impl IntoIterator<Item = Task>) -> u64 {
+    let outcomes = Vec::from_iter(tasks.into_iter().map(|task| engine.apply_task(task)));
+    outcomes.iter().for_each(|outcome| assert_eq!(outcome.error, None));
+    let details: Value = outcomes.last().unwrap().details_json.as_ref().unwrap().parse().unwrap();
+    details["outdatedDocuments"].as_u64().unwrap()
+}
+
+fn read_prices(engine: &TestEngine) -> Value {
+    let documents = list_values(engine);
+    let entries = documents.as_array().unwrap().iter();
+    entries.map(|it| (it["id"].as_str().unwrap().to_owned(), it["price"].clone())).collect()
+}
+
+#[test]
+fn a_row_keeps_its_version_in_every_order() {
+    for kind in list_feed_kinds() {
+        let tasks = [
+            create_feed(kind, &[("a", 10, 1), ("b", 50, 1), ("c", 1, 1), ("d", 1, 2)]),
+            Task::update_documents(json!({ "id": "a", "price": 20, "v": 3 })),
+            Task::delete_documents(json!(["c"])).with_version(3),
+            create_feed(kind, &[("a", 10, 1), ("b", 55, 4), ("c", 1, 1)]),
+        ];
+        for order in (1..4).permutations(3) {
+            let engine = create_engine();
+            let indexes = [0].iter().chain(&order).chain(&[3, 0, 3]);
+            apply_tasks(&engine, indexes.map(|&index| tasks[index].clone()));
+            assert_eq!(read_prices(&engine), json!({ "a": 20, "b": 55 }), "{kind:?} {order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_row_takes_the_newest_version_in_cluster_version_4() {
+    let mut engine = create_engine();
+    engine.engine_version = 4;
+    let feed = create_feed((Task::replace_documents, None), &[("a", 10, 1), ("b", 55, 4)]);
+    apply_tasks(&engine, [Task::replace_documents(create_row("a", 20, 3)), feed]);
+    assert_eq!(read_prices(&engine), json!({ "a": 10, "b": 55 }));
+}
+
+#[test]
+fn an_empty_version_in_a_feed_reverts_no_price() {
+    for (create_upload, filter) in list_feed_kinds() {
+        let engine = create_engine();
+        apply_tasks(&engine, [Task::replace_documents(create_row("a", 20, 3))]);
+        let rows = json!([{ "id": "a", "price": 10, "v": null }, create_row("b", 55, 4)]);
+        let outcome = engine.apply_task(create_upload(rows).into_full_feed(filter, 1_000_000));
+        assert_eq!(outcome.error.unwrap().code, ErrorCode::InvalidDocumentVersion);
+    }
+}
+
+#[test]
+fn a_feed_adds_the_old_rows_that_earlier_feeds_lacked() {
+    for kind in list_feed_kinds() {
+        let engine = create_engine();
+        apply_tasks(&engine, [create_feed(kind, &[("a", 1, 1), ("b", 1, 2), ("c", 1, 3)])]);
+        // More feeds than the index and a document have records for.
+        apply_tasks(&engine, (4..80).map(|it| create_feed(kind, &[("b", 1, 2), ("c", it, it)])));
+        // The first deletes `d` on arrival, and the second is older than the feed that lacked `a`.
+        engine.apply_task(Task::replace_documents(create_row("d", 4, 78)));
+        engine.apply_task(create_feed(kind, &[("a", 1, 1), ("b", 1, 2), ("c", 1, 3)]));
+        assert_eq!(read_prices(&engine), json!({ "b": 1, "c": 79 }), "{kind:?}");
+
+        let rows = [("a", 1, 1), ("b", 1, 2), ("c", 79, 79), ("d", 4, 78), ("e", 5, 1)];
+        assert_eq!(apply_tasks(&engine, [create_feed(kind, &rows)]), 0, "{kind:?}");
+        let update = Task::update_documents(json!({ "id": "a", "price": 2, "v": 2 }));
+        apply_tasks(&engine, [update, create_feed(kind, &rows)]);
+        let expected = json!({ "a": 2, "b": 1, "c": 79, "d": 4, "e": 5 });
+        assert_eq!(read_prices(&engine), expected, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_feed_restores_no_row_that_a_newer_filter_has_deleted() {
+    for (kind, is_stored) in iproduct!(list_feed_kinds(), [false, true]) {
+        let engine = create_engine();
+        let stored = is_stored.then(|| Task::replace_documents(create_row("a", 1, 1)));
+        let deletion = Task::delete_by_filter("supplier = north").with_version(2);
+        let feeds = [3, 3, 4].map(|version| create_feed(kind, &[("a", 1, 1), ("b", 2, version)]));
+        assert_eq!(apply_tasks(&engine, stored.into_iter().chain([deletion]).chain(feeds)), 1);
+        assert_eq!(read_prices(&engine), json!({ "b": 2 }), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_filter_counts_only_the_documents_that_outlast_it_as_outdated() {
+    let feed = create_feed((Task::replace_documents, Some("supplier = north")), &[("z", 1, 2)]);
+    let deletion = Task::delete_by_filter("supplier = north").with_version(2);
+    for (task, (engine_version, expected)) in
+        iproduct!([deletion, feed], [(ENGINE_VERSION, 1), (4, 3)])
+    {
+        let mut engine = create_engine();
+        engine.engine_version = engine_version;
+        let upload = Task::replace_documents(json!(["a", "b", "c"].map(|it| create_row(it, 1, 1))));
+        let update = Task::update_documents(json!({ "id": "c", "price": 2, "v": 3 }));
+        assert_eq!(apply_tasks(&engine, [upload, update, task]), expected);
+    }
+}
+
+#[test]
+fn the_same_feed_fills_an_index_whose_documents_were_all_deleted() {
+    for kind in list_feed_kinds() {
+        let (engine, feed) = (create_engine(), create_feed(kind, &[("a", 1, 1), ("b", 2, 2)]));
+        let clear = IndexOperation::DeleteAllDocuments { index_uid: INDEX_UID.into() };
+        assert_eq!(apply_tasks(&engine, [feed.clone(), Task::new(clear, ""), feed]), 0);
+        assert_eq!(read_prices(&engine), json!({ "a": 1, "b": 2 }), "{kind:?}");
+    }
+}
