@@ -13,6 +13,7 @@ use crate::elements::resolve_listing;
 use crate::hits::{AttributeSet, AttributeWriter, READ_BYTE_UNITS};
 use crate::json::{write_member, write_separator};
 use crate::paging::{Candidates, count_below, count_candidates, find_page};
+use crate::request::ExcludedAttributes;
 use crate::response_size::check_response_size;
 use crate::validation::check_sortable;
 use crate::{FetchRequest, GetDocumentRequest};
@@ -28,6 +29,7 @@ pub fn get_document(
     output: &mut Vec<u8>,
 ) -> Result<(), ApiError> {
     let index = version.get_index(index_uid)?;
+    check_primary_key(index, &request.excluded, ErrorCode::InvalidDocumentId)?;
     let address = index.find_document(document_id).ok_or_else(|| {
         ApiError::new(ErrorCode::DocumentNotFound, format!("Document `{document_id}` not found."))
     })?;
@@ -65,7 +67,19 @@ pub fn fetch_documents(
     Ok(())
 }
 
+/// Refuses a lookup by id if the primary key is `excluded`, because it shows whether the id exists.
+fn check_primary_key(
+    index: &IndexView,
+    excluded: &ExcludedAttributes,
+    code: ErrorCode,
+) -> Result<(), ApiError> {
+    index.primary_key().map_or(Ok(()), |key| excluded.check_path(key, code))
+}
+
 pub(crate) fn validate_listing(index: &IndexView, request: &FetchRequest) -> Result<(), ApiError> {
+    if request.ids.is_some() {
+        check_primary_key(index, &request.excluded, ErrorCode::InvalidDocumentIds)?;
+    }
     check_sortable(index.settings(), &request.sort, ErrorCode::InvalidDocumentSort)?;
     let code = ErrorCode::InvalidDocumentFilter;
     request.filter.iter().try_for_each(|filter| filter.validate(index.settings(), code))

@@ -38,9 +38,10 @@ pub(crate) fn resolve_facet_paths<'a>(
             || (index.segments().iter().zip(&*visible))
                 .any(|(segment, it)| Filter::open_field(filter, segment, path).exists_in(it))
     };
+    let unreadable = restrictions.get_unreadable();
     let is_excluded = |path: &str| {
         let mut bounds = settings.find_range_bounds(path).into_iter().flatten();
-        restrictions.excluded.contains(path) || bounds.any(|it| restrictions.excluded.contains(&it))
+        unreadable.contains(path) || bounds.any(|it| unreadable.contains(&it))
     };
     let mut add_path = |path| match !is_excluded(path) && paths.insert(path) {
         true => work.charge_units(scale.get_field_units()),

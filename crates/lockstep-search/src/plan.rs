@@ -161,8 +161,8 @@ fn list_criteria<'a>(
             _ => {}
         }
     }
-    let criteria =
-        criteria.into_iter().filter(|(path, _)| !request.restrictions.excluded.contains(path));
+    let unreadable = request.restrictions.get_unreadable();
+    let criteria = criteria.into_iter().filter(|(path, _)| !unreadable.contains(path));
     // The opposite direction of a path orders the ties among arrays.
     criteria.unique().collect()
 }

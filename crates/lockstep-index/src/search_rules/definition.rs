@@ -108,7 +108,7 @@ pub struct SearchRule {
 }
 
 /// The members that a request replaces. `null` resets one.
-#[derive(Default, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct RulePatch {
     description: Option<String>,

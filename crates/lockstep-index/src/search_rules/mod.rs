@@ -6,6 +6,7 @@
 //!   The leader registers such a task at each boundary.
 
 mod definition;
+mod hiding;
 mod matcher;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use lockstep_types::{ApiError, ErrorCode, RULES_INDEX_UID, TimestampMicros};
 use serde::{Deserialize, Serialize};
 
 pub use self::definition::{PinAction, RuleActions, RuleConditions, RulePatch, SearchRule};
+pub use self::hiding::check_hiding_filter;
 use self::matcher::RuleMatcher;
 pub use self::matcher::{ActiveRule, ActiveScale, split_words};
 use crate::filter::Filter;

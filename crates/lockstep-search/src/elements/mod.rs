@@ -29,7 +29,10 @@ pub(crate) fn may_use_elements(settings: &Settings, request: &SearchRequest) -> 
         && request.restrictions.hidden_arrays.is_empty())
 }
 
-fn create_rules<'a>(settings: &'a Settings, restrictions: &'a Restrictions) -> ElementRules<'a> {
+pub(crate) fn create_rules<'a>(
+    settings: &'a Settings,
+    restrictions: &'a Restrictions,
+) -> ElementRules<'a> {
     ElementRules {
         hidden_arrays: &restrictions.hidden_arrays,
         ..ElementRules::new(settings, ERROR_CODE)

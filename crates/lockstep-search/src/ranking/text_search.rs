@@ -55,7 +55,7 @@ pub struct TextRequest<'a> {
 
 pub struct TextSearch<'a> {
     index: &'a IndexView,
-    excluded: &'a ExcludedAttributes,
+    restrictions: &'a Restrictions,
     list: Rc<MatchList<'a>>,
 }
 
@@ -66,7 +66,7 @@ impl<'a> TextSearch<'a> {
         decider: &Decider,
         work: &WorkContext,
     ) -> Result<Self, ApiError> {
-        let (settings, Restrictions { filter: tenant_filter, excluded, .. }) =
+        let (settings, restrictions @ Restrictions { filter: tenant_filter, .. }) =
             (index.settings(), request.restrictions);
         check_searchable(settings, request.attributes_to_search_on.unwrap_or_default())?;
         let document_count = index.get_global_totals().document_count;
@@ -141,7 +141,7 @@ impl<'a> TextSearch<'a> {
             Rc::make_mut(&mut matches.query).is_degraded = true;
         }
         decider.finish_plan();
-        Ok(Self { index, excluded, list: MatchList::new(matches, work).into() })
+        Ok(Self { index, restrictions, list: MatchList::new(matches, work).into() })
     }
 
     /// Whether the text restricts the documents, by a term or a negation.
@@ -162,7 +162,8 @@ impl<'a> TextSearch<'a> {
     fn create_score_model(&self, page: &PageRequest<'_>) -> ScoreModel<'a> {
         let (settings, MatchSet { query, category_terms, .. }) =
             (self.index.settings(), &self.list.matches);
-        let rules = RuleSet::new(settings, page, self.excluded, query.term_count > 0);
+        let rules =
+            RuleSet::new(settings, page, &self.restrictions.get_unreadable(), query.term_count > 0);
         ScoreModel { settings, query: query.clone(), category_terms: *category_terms, rules }
     }
 

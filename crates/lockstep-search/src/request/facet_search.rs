@@ -25,7 +25,7 @@ impl FacetSearchRequest {
 
     /// See [`SearchRequest::apply_restrictions`].
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
-        restrictions.excluded.check_path(&self.facet_name, InvalidFacetSearchFacetName)?;
+        restrictions.get_unreadable().check_path(&self.facet_name, InvalidFacetSearchFacetName)?;
         self.search.apply_restrictions(restrictions)
     }
 }

@@ -57,7 +57,7 @@ impl MultiSearchRequest {
     ) -> Result<(), ApiError> {
         let federation = self.federation.as_ref();
         for (index_uid, names) in federation.iter().flat_map(|it| &it.facets_by_index) {
-            authorize_index(index_uid)?.excluded.check_names(names, InvalidSearchFacets)?;
+            authorize_index(index_uid)?.get_unreadable().check_names(names, InvalidSearchFacets)?;
         }
         let distinct = federation.and_then(|federation| federation.distinct.as_deref());
         for (position, query) in self.queries.iter_mut().enumerate() {

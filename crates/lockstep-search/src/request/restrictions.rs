@@ -1,5 +1,6 @@
 //! What an API key or a tenant token may read in one index.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use lockstep_index::analysis::ANY_KEY_SUFFIX;
@@ -66,6 +67,17 @@ impl Restrictions {
     /// Whether `path` is or lies in an array with hidden elements.
     pub(crate) fn hides_elements(&self, path: &str) -> bool {
         self.hidden_arrays.iter().any(|array| array == get_top_level_name(path))
+    }
+
+    /// Returns the attributes whose values no facet, sorting or ranking rule may read. The values of a
+    /// hidden array itself are its elements that are no objects, which no filter selects.
+    #[inline]
+    pub(crate) fn get_unreadable(&self) -> Cow<'_, ExcludedAttributes> {
+        let mut unreadable = Cow::Borrowed(&self.excluded);
+        for array in &self.hidden_arrays {
+            unreadable.to_mut().add_patterns([array.clone(), format!("!{array}.*")].into());
+        }
+        unreadable
     }
 
     /// Returns the attributes whose text must not affect an answer.
@@ -221,7 +233,8 @@ impl ExcludedAttributes {
 
 fn create_exclusion_error(path: &str, code: ErrorCode) -> ApiError {
     let message = format!(
-        "Attribute `{path}` is excluded by `excludeAttributes` of the API key or tenant token."
+        "Attribute `{path}` is excluded by `excludeAttributes` of the API key or tenant token, or \
+         by the token's `matchedElements`."
     );
     ApiError::new(code, message)
 }

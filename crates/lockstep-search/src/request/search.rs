@@ -147,15 +147,15 @@ impl SearchRequest {
 
     /// Applies the tenant's filter, and refuses parameters that name an excluded attribute.
     pub fn apply_restrictions(&mut self, restrictions: Restrictions) -> Result<(), ApiError> {
-        let excluded = &restrictions.excluded;
-        excluded.check_sort(&self.sort, InvalidSearchSort)?;
-        excluded.check_names(self.facets.as_deref().unwrap_or_default(), InvalidSearchFacets)?;
+        let (excluded, unreadable) = (&restrictions.excluded, restrictions.get_unreadable());
+        unreadable.check_sort(&self.sort, InvalidSearchSort)?;
+        unreadable.check_names(self.facets.as_deref().unwrap_or_default(), InvalidSearchFacets)?;
         excluded.check_names(
             self.attributes_to_search_on.as_deref().unwrap_or_default(),
             InvalidSearchAttributesToSearchOn,
         )?;
         (self.facet_ranges.iter().flat_map(|ranges| ranges.0.keys()))
-            .try_for_each(|path| excluded.check_path(path, InvalidSearchFacetRanges))?;
+            .try_for_each(|path| unreadable.check_path(path, InvalidSearchFacetRanges))?;
         self.distinct
             .iter()
             .try_for_each(|path| excluded.check_path(path, InvalidSearchDistinct))?;

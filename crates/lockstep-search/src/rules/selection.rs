@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use itertools::Itertools;
 use lockstep_index::filter::{ElementRules, Filter, IdSet};
-use lockstep_index::search_rules::{ActiveScale, RuleSet};
-use lockstep_index::{IndexView, Version};
+use lockstep_index::search_rules::{ActiveScale, RuleSet, check_hiding_filter};
+use lockstep_index::{IndexView, Settings, Version};
 use lockstep_types::{ApiError, ErrorCode};
 
+use crate::elements::create_rules;
 use crate::query::{QueryOptions, QueryText};
-use crate::request::{Pin, QueryRules, Scale};
+use crate::request::{Pin, QueryRules, Restrictions, Scale};
 use crate::{ReadRequest, SearchRequest};
 
 /// Beyond these, the actions of the lowest precedence are left out. Hiding has no limit.
@@ -18,21 +19,35 @@ const MAX_SCALE_COUNT: usize = 10;
 
 const ERROR_CODE: ErrorCode = ErrorCode::InvalidSearchFilter;
 
-/// Returns `None` if `scale` selects no document of `index`.
-fn build_filter(scale: &ActiveScale, index: &IndexView, primary_key: &str) -> Option<Filter> {
-    let mut filter = scale.filter.clone();
-    if let Some(own) = &filter {
-        let rules = ElementRules::new(index.settings(), ERROR_CODE);
-        if rules.affects_filter(own) {
-            filter = rules.resolve_filters(None, &[Some(own)]).ok()?;
-        }
-        filter.as_ref()?.validate(index.settings(), ERROR_CODE).ok()?;
+/// Returns the filter of a weight, unless the index cannot evaluate it or the order would reveal an
+/// excluded attribute.
+fn resolve_weight(
+    filter: &Filter,
+    settings: &Settings,
+    restrictions: &Restrictions,
+) -> Option<Filter> {
+    let unrestricted = ElementRules::new(settings, ERROR_CODE).resolve_action(None, filter).ok()?;
+    unrestricted.validate(settings, ERROR_CODE).ok()?;
+    restrictions.excluded.check_filter(&unrestricted, ERROR_CODE).ok()?;
+    if restrictions.hidden_arrays.is_empty() {
+        return Some(unrestricted);
     }
-    // A negated element condition selects no elements for facets and sorting.
-    let filter =
-        filter.map(|it| if it.has_element_condition() { it.negate().negate() } else { it });
-    let ids = scale.ids.clone().map(|ids| Filter::from_ids(ids, primary_key));
-    ids.into_iter().chain(filter).reduce(Filter::intersect_with)
+    create_rules(settings, restrictions).resolve_action(restrictions.filter.as_ref(), filter).ok()
+}
+
+/// Returns the filter of a hiding action, or `None` if it selects nothing. An action for all indexes
+/// uses the conditions that this one can evaluate, and one that names this index needs them all.
+fn resolve_hiding(
+    (rule_uid, filter, is_named): (&str, &Filter, bool),
+    (index_uid, settings): (&str, &Settings),
+    restrictions: &Restrictions,
+) -> Result<Option<Filter>, ApiError> {
+    let (rules, tenant) = (create_rules(settings, restrictions), restrictions.filter.as_ref());
+    if is_named {
+        check_hiding_filter((rule_uid, filter), (index_uid, None, settings), ERROR_CODE)?;
+        return rules.resolve_action(tenant, filter).map(Some);
+    }
+    rules.remove_unfilterable(filter).map(|it| rules.resolve_action(tenant, &it)).transpose()
 }
 
 fn remove_negations<'a>(query: &'a str, index: &IndexView) -> Cow<'a, str> {
@@ -48,9 +63,12 @@ fn select_actions(
     rules: &RuleSet,
     (index_uid, index): (&str, &IndexView),
     request: &SearchRequest,
-) -> Option<QueryRules> {
+) -> Result<Option<QueryRules>, ApiError> {
     let rules = rules.find_rules(&remove_negations(&request.query, index), request.filter.as_ref());
-    let primary_key = index.primary_key().filter(|_| !rules.is_empty())?;
+    let Some(primary_key) = index.primary_key().filter(|_| !rules.is_empty()) else {
+        return Ok(None);
+    };
+    let (settings, restrictions) = (index.settings(), &request.restrictions);
     let is_for_index = |uid: &Option<String>| uid.as_ref().is_none_or(|uid| uid == index_uid);
     let pins = rules.iter().flat_map(|rule| {
         rule.pins.iter().filter(|pin| is_for_index(&pin.index_uid)).map(|pin| Pin {
@@ -67,10 +85,19 @@ fn select_actions(
         if !is_for_index(&scale.index_uid) || (weight > 0.0 && scales.len() == MAX_SCALE_COUNT) {
             continue;
         }
-        let Some(filter) = build_filter(scale, index, primary_key) else { continue };
+        let own = match &scale.filter {
+            Some(filter) if weight == 0.0 => {
+                let action = (&*rule.uid, filter, scale.index_uid.is_some());
+                Some(resolve_hiding(action, (index_uid, settings), restrictions)?)
+            }
+            filter => filter.as_ref().map(|it| resolve_weight(it, settings, restrictions)),
+        };
+        let ids = scale.ids.clone().map(|ids| Some(Filter::from_ids(ids, primary_key)));
+        let filters = ids.into_iter().chain(own).reduce(|ids, own| Some(ids?.intersect_with(own?)));
+        let Some(filter) = filters.flatten() else { continue };
         if weight == 0.0 {
             hidden.push(filter);
-        } else if request.restrictions.excluded.check_filter(&filter, ERROR_CODE).is_ok() {
+        } else {
             scales.push(Scale { weight, filter, max_hits, rule_uid: rule.uid.clone() });
         }
     }
@@ -80,7 +107,7 @@ fn select_actions(
         Filter::unite_all([Filter::unite_all(hidden).negate()].into_iter().chain(pinned))
     });
     let rules = QueryRules { pins, scales, visible, is_federated: false };
-    Some(rules).filter(|rules| rules.changes_order() || rules.visible.is_some())
+    Ok(Some(rules).filter(|rules| rules.changes_order() || rules.visible.is_some()))
 }
 
 impl ReadRequest {
@@ -91,7 +118,7 @@ impl ReadRequest {
         let merges_shards = is_federated && self.list_shards(version).len() > 1;
         let apply_rules = |index_uid: &str, request: &mut SearchRequest, has_hits: bool| {
             let Some(index) = version.indexes.get(index_uid) else { return Ok(()) };
-            let Some(mut rules) = select_actions(rule_set, (index_uid, index), request) else {
+            let Some(mut rules) = select_actions(rule_set, (index_uid, index), request)? else {
                 return Ok(());
             };
             rules.is_federated = is_federated;

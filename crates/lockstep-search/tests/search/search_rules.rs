@@ -23,7 +23,7 @@ fn apply_change(engine: &TestEngine, change: RuleChange) {
     engine.apply_task(operation, serde_json::to_vec(&change).unwrap());
 }
 
-fn update_rule(engine: &TestEngine, uid: &str, rule: &Value) {
+pub fn update_rule(engine: &TestEngine, uid: &str, rule: &Value) {
     let patch = RulePatch::from_json(uid, rule.as_object().unwrap().clone()).unwrap().into();
     apply_change(engine, RuleChange::UpdateRule { uid: uid.to_owned(), patch });
 }
