@@ -36,6 +36,8 @@ pub(crate) struct RequestBoundaries {
     response_count: u64,
     /// Whether any byte follows the last complete request.
     has_partial_request: bool,
+    /// Whether the TLS layer has read any byte since its last plaintext.
+    has_later_ciphertext: bool,
     /// Since when the first bytes may have waited in the listen backlog, until they are read.
     pub backlog_since: Option<Instant>,
     /// The time of the first read since the socket last lacked the end of the request.
@@ -54,6 +56,7 @@ impl RequestBoundaries {
         self.reading_since
             .get_or_insert_with(|| self.backlog_since.take().unwrap_or_else(Instant::now));
         self.read_bytes += bytes.len() as u64;
+        self.has_later_ciphertext &= bytes.is_empty();
         while !bytes.is_empty() {
             self.has_partial_request = true;
             if let Section::Data { remaining_bytes, is_chunk } = self.section {
@@ -83,6 +86,10 @@ impl RequestBoundaries {
         {
             self.reading_since = self.reading_since.max(Some(sample.remove()));
         }
+    }
+
+    pub fn record_ciphertext(&mut self) {
+        self.has_later_ciphertext = true;
     }
 
     pub fn is_in_chunked_body(&self) -> bool {
@@ -120,7 +127,8 @@ impl RequestBoundaries {
 
     /// Whether any byte follows the first request that has no response.
     pub fn has_later_bytes(&self) -> bool {
-        self.request_count + u64::from(self.has_partial_request) > self.response_count + 1
+        self.has_later_ciphertext
+            || self.request_count + u64::from(self.has_partial_request) > self.response_count + 1
     }
 
     /// Returns the next section.

@@ -1,7 +1,7 @@
 //! One client connection: its TLS handshake, its timeouts and its requests.
 
 use std::convert::Infallible;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,8 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 
 use super::TlsAcceptor;
-use super::observed_stream::ObservedStream;
+use super::observed_stream::{ObservedStream, PollRead};
+use super::record_reader::{RecordReader, poll_plaintext};
 use crate::Api;
 use crate::config::MAX_HEADER_BYTES;
 use crate::connections::ConnectionEntry;
@@ -41,16 +42,25 @@ pub(super) struct Connection {
     pub close_signal: CancellationToken,
 }
 
+fn limit_writes<S: AsyncWrite>(stream: S, timeout: Duration) -> Pin<Box<TimeoutWriter<S>>> {
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(timeout));
+    Box::pin(stream)
+}
+
 impl Connection {
     pub(super) async fn serve(self, stream: TcpStream, tls_acceptor: Option<Arc<TlsAcceptor>>) {
         let client_timeout = self.limit_timeout(self.api.config.client_timeout);
         let _ = stream.set_nodelay(true);
-        let mut stream = TimeoutWriter::new(stream);
-        stream.set_timeout(Some(client_timeout));
-        let stream = Box::pin(stream);
-        let Some(acceptor) = tls_acceptor else { return self.serve_requests(stream).boxed().await };
+        let Some(acceptor) = tls_acceptor else {
+            let stream = limit_writes(stream, client_timeout);
+            return self.serve_requests(stream, AsyncRead::poll_read).boxed().await;
+        };
+        let (reader, writer) = stream.into_split();
+        let reader = RecordReader::new(reader, self.entry.as_ref().map(|it| it.state.clone()));
+        let stream = tokio::io::join(reader, limit_writes(writer, client_timeout));
         match timeout(client_timeout, acceptor.accept_stream(stream).boxed()).await {
-            Ok(Ok(stream)) => self.serve_requests(stream).boxed().await,
+            Ok(Ok(stream)) => self.serve_requests(stream, poll_plaintext).boxed().await,
             Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
             Err(_) => tracing::debug!("TLS handshake timed out"),
         }
@@ -68,10 +78,16 @@ impl Connection {
         response.map(|guard| Either::Right(StreamBody::new(create_frames(guard)).boxed_unsync()))
     }
 
-    async fn serve_requests(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send) {
+    async fn serve_requests<S>(&self, stream: S, poll_read: PollRead<S>)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send,
+    {
         let config = &self.api.config;
-        let mut stream =
-            ObservedStream { stream, state: self.entry.as_ref().map(|entry| &*entry.state) };
+        let mut stream = ObservedStream {
+            stream,
+            poll_read,
+            state: self.entry.as_ref().map(|entry| &*entry.state),
+        };
         let service = service_fn(|request| async {
             let response = match &self.entry {
                 Some(entry) => {

@@ -2,6 +2,7 @@
 
 mod connection;
 mod observed_stream;
+mod record_reader;
 mod tls;
 
 use std::io;

@@ -8,8 +8,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::connections::ConnectionState;
 
+pub(super) type PollRead<S> = fn(Pin<&mut S>, &mut Context, &mut ReadBuf) -> Poll<Result<()>>;
+
 pub(super) struct ObservedStream<'a, S> {
     pub stream: S,
+    pub poll_read: PollRead<S>,
     pub state: Option<&'a ConnectionState>,
 }
 
@@ -20,7 +23,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
         buffer: &mut ReadBuf,
     ) -> Poll<Result<()>> {
         let start = buffer.filled().len();
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let result = (self.poll_read)(Pin::new(&mut self.stream), context, buffer);
         match (self.state, &result) {
             (Some(state), Poll::Ready(_)) => state.record_read(&buffer.filled()[start..]),
             // A task without budget yields even if its socket has data.

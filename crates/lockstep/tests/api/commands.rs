@@ -99,7 +99,7 @@ async fn directory_of_a_running_node_is_locked() -> Result<()> {
     cluster.verify_convergence().await
 }
 
-async fn connect_with_tls(
+pub async fn connect_with_tls(
     address: SocketAddr,
     certificate: &rcgen::Certificate,
 ) -> Result<TlsStream<tokio::net::TcpStream>> {

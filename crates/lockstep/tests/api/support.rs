@@ -104,7 +104,7 @@ async fn send_head(
     Ok(stream)
 }
 
-pub async fn read_status(stream: &mut TcpStream) -> Result<u16> {
+pub async fn read_status(stream: &mut (impl AsyncReadExt + Unpin)) -> Result<u16> {
     let mut line = [0; 12];
     stream.read_exact(&mut line).await?;
     Ok(str::from_utf8(&line[9..])?.parse()?)

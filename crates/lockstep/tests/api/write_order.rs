@@ -13,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+use crate::commands::connect_with_tls;
 use crate::support::*;
 
 /// Sends a whole price change for the part 1, without reading the response.
@@ -338,6 +339,53 @@ async fn pipelined_request_does_not_postdate_a_write_in_a_paused_node() -> Resul
 #[tokio::test]
 async fn pipelined_request_does_not_postdate_a_chunked_write_in_a_paused_node() {
     check_write_before_pipelined_request(true).await.unwrap();
+}
+
+#[tokio::test]
+async fn tls_key_update_does_not_postdate_a_write_in_a_paused_node() -> Result<()> {
+    let (mut cluster, client) = start_cluster(3, &[]).await?;
+    load_parts(&client).await?;
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+    cluster.terminate_node(2).await?;
+    for (flag, content) in [
+        ("--tls-cert-file", identity.cert.pem()),
+        ("--tls-key-file", identity.signing_key.serialize_pem()),
+    ] {
+        let path = cluster.get_scratch_directory().join(flag);
+        std::fs::write(&path, content)?;
+        cluster.add_arguments(2, &[flag, path.to_str().unwrap()]);
+    }
+    cluster.start_node(2)?;
+    let address = cluster.get_client(2).url.trim_start_matches("http://").parse()?;
+    let connect = async || connect_with_tls(address, &identity.cert).await;
+    wait_until("the node is fresh", async || {
+        let mut stream = connect().await?;
+        stream.write_all(b"GET /health/fresh HTTP/1.1\r\nConnection: close\r\n\r\n").await?;
+        ensure!(read_until_closed(&mut stream).await?.starts_with("HTTP/1.1 200"));
+        Ok(())
+    })
+    .await?;
+    let (client, mut stream) = (cluster.get_client(0), connect().await?);
+    sleep(Duration::from_millis(100)).await;
+    cluster.pause_node(2);
+    sleep(Duration::from_millis(100)).await;
+    let body = json!([{"id": 1, "price": 1}]).to_string();
+    let request = format!(
+        "PUT {DOCUMENTS_PATH} HTTP/1.1\r\nAuthorization: Bearer {MASTER_KEY}\r\n\
+         Content-Type: {JSON}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(request.as_bytes()).await?;
+    sleep(Duration::from_millis(200)).await;
+    client.submit_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1, "price": 2}])).await?;
+    sleep(Duration::from_millis(300)).await;
+    stream.get_mut().1.refresh_traffic_keys()?;
+    stream.flush().await?;
+    sleep(Duration::from_millis(100)).await;
+    cluster.resume_node(2);
+    assert_eq!(read_status(&mut stream).await?, 409, "the earlier write was not refused");
+    assert_eq!(read_final_price(&client).await?, 2);
+    Ok(())
 }
 
 #[tokio::test]
