@@ -94,4 +94,4 @@ Seed 87 with shards failed on f1e084fe, by a fault of the simulator. It stopped 
 voter waits by design for every node in its `--join`. The simulator now waits for that disk first, as it does without shards.
 
 The layout scenarios sent their tasks through a client that disconnects in 5% of the requests. Five of them timed out after a change of the timing, and pass
-with a client that stays.
+with a client that stays. The scenario sent each task once and then waited for the next uid, which a refused write never gets.

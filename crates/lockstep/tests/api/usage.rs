@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use lockstep_verify::{Client, Method, Response};
+use lockstep_verify::{Client, Method, Response, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -131,5 +131,19 @@ async fn query_counts_and_refused_writes_cover_all_nodes() -> Result<()> {
         (&report["results"][0]["count"], &report["unreachableNodes"]),
         (&json!(6), &json!([cluster.get_name(2)]))
     );
+    Ok(())
+}
+
+/// An idle spare forwards every search.
+#[tokio::test]
+async fn a_forwarded_query_counts_once() -> Result<()> {
+    let (mut cluster, client) = start_cluster(1, &[]).await?;
+    load_parts(&client).await?;
+    let spare = cluster.join_node(0, &["--spare"])?;
+    let spare = cluster.get_client(spare);
+    wait_until("the spare forwards", async || spare.get_json(SEARCH_PATH).await).await?;
+    spare.get_json(&format!("{SEARCH_PATH}?q=brake")).await?;
+    let report = client.get_json("/indexes/parts/analytics/queries").await?;
+    assert_eq!(report["results"], json!([{"q": "brake", "count": 1}]));
     Ok(())
 }

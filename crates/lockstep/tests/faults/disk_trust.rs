@@ -4,13 +4,13 @@ use anyhow::{Result, ensure};
 use lockstep_verify::{Cluster, Method, wait_until};
 use serde_json::json;
 
-use crate::create_options;
+use crate::create_disk_options;
 use crate::forked_history::clear_runtime_directory;
 use crate::lost_disks::wait_for_status_field;
 
 #[tokio::test]
 async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
-    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let mut cluster = Cluster::start(create_disk_options().with_node_count(3)).await?;
     let intact = cluster.wait_for_leader().await?;
     let [rolled_back, lagging] = cluster.list_other_nodes(&[intact])[..] else { unreachable!() };
     let create_index = async |cluster: &Cluster, node: usize, uid: &str| {
@@ -70,7 +70,8 @@ async fn forked_history_is_moved_aside_and_fails_verification() -> Result<()> {
 /// Prints how long writes took to resume. The simulator asserts the bounds.
 #[tokio::test]
 async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operator() -> Result<()> {
-    let options = create_options().with_arguments(&["--unverified-quorum-timeout-ms", "10000"]);
+    let options =
+        create_disk_options().with_arguments(&["--unverified-quorum-timeout-ms", "10000"]);
     let mut cluster = Cluster::start(options).await?;
     let time_write = async |cluster: &Cluster, event: &str| {
         let (started_at, client) = (std::time::Instant::now(), cluster.get_client(0));
@@ -102,7 +103,7 @@ async fn writes_resume_after_a_restart_and_after_a_power_loss_without_an_operato
 
 /// Restarts nodes 0 to 3 without their markers, and leaves node 4 down. Returns once they wait.
 async fn start_survivors_of_power_loss() -> Result<Cluster> {
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = Cluster::start(create_disk_options()).await?;
     let (path, documents) = ("/indexes/parts/documents", json!([{"id": 1}]));
     cluster.get_client(0).run_task(Method::POST, path, &documents).await?;
     cluster.verify_convergence().await?;

@@ -49,6 +49,11 @@ mod webhook_receiver;
 use lockstep_verify::ClusterOptions;
 
 /// Five nodes of the binary under test, with default settings.
+/// CI keeps the other clusters in memory, where an fsync takes no time.
+fn create_disk_options() -> ClusterOptions {
+    ClusterOptions { parent_directory: env!("CARGO_TARGET_TMPDIR").into(), ..create_options() }
+}
+
 fn create_options() -> ClusterOptions {
     ClusterOptions::new(env!("CARGO_BIN_EXE_lockstep"))
 }

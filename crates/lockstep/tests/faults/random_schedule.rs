@@ -6,10 +6,10 @@ use anyhow::Result;
 use lockstep_verify::schedule::{Round, ScheduleOptions, run_schedule};
 use lockstep_verify::{Cluster, WorkloadOptions};
 
-use crate::create_options;
+use crate::{create_disk_options, create_options};
 
 async fn run_rounds(rounds: &[Round], duration: Duration) -> Result<()> {
-    let mut cluster = Cluster::start(create_options()).await?;
+    let mut cluster = Cluster::start(create_disk_options()).await?;
     let options = ScheduleOptions {
         duration,
         rounds: rounds.to_vec(),

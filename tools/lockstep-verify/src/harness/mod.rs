@@ -57,6 +57,8 @@ pub struct ClusterOptions {
     /// Whether no other cluster of this process may run at the same time. For a test of a promise that
     /// holds only while the machine stalls no node.
     pub is_exclusive: bool,
+    /// Receives the data directories and logs.
+    pub parent_directory: PathBuf,
 }
 
 impl ClusterOptions {
@@ -69,6 +71,7 @@ impl ClusterOptions {
             arguments: vec![],
             environment: vec![],
             is_exclusive: false,
+            parent_directory: std::env::temp_dir(),
         }
     }
 
@@ -139,8 +142,10 @@ impl Cluster {
         let permit_count = if options.is_exclusive { *MAX_CLUSTER_COUNT as u32 } else { 1 };
         let mut cluster = Self {
             _permit: CLUSTER_PERMITS.acquire_many(permit_count).await?,
+            directory: (tempfile::Builder::new().prefix("lockstep-faults-"))
+                .tempdir_in(&options.parent_directory)?
+                .keep(),
             options,
-            directory: tempfile::Builder::new().prefix("lockstep-faults-").tempdir()?.keep(),
             nodes: Vec::new(),
             network: Network::new(),
             recorder: Recorder::new(),
