@@ -148,13 +148,19 @@ pub trait DiskFile: Send + Sync + 'static {
 }
 
 /// Reports the writes of any process to the files of one directory. A file that gets a new name is
-/// covered from the next `take_file_names` on.
+/// covered from the next `take_file_names` on, and its hard links elsewhere from `watch_file` on.
 pub trait WriteWatcher: Send + Sync + 'static {
     /// Whether a write has completed since the last `take_file_names`.
     fn has_events(&self) -> bool;
 
     /// The names of the files that were written since the last call, or `None` if some are unknown.
     fn take_file_names(&self) -> Option<Vec<String>>;
+
+    /// Reports the writes to the file at `path` under that name, through whichever link they are made.
+    fn watch_file(&self, path: &Path);
+
+    /// Ends `watch_file` for the file that was at `path`.
+    fn unwatch_file(&self, path: &Path);
 
     /// Watches the directory that is at `directory` now, which may have replaced the original one.
     fn renew_watch(&self, directory: &Path) -> io::Result<()>;
@@ -178,6 +184,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Creates a hard link. Fails with `AlreadyExists` if `destination` exists.
     fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+
+    /// Whether the file at `path` has another hard link.
+    fn has_other_link(&self, _path: &Path) -> io::Result<bool> {
+        Ok(false)
+    }
 
     fn remove_file(&self, path: &Path) -> io::Result<()>;
 

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst, fence};
 
-/// Counts the maps of one owner in which zeros have replaced an unreadable page. Clones share it.
+/// Counts the maps of one owner that may have shown wrong bytes, such as the zeros that replace an
+/// unreadable page. Clones share it.
 #[derive(Clone, Default)]
 pub struct PageErrorCounter(Arc<AtomicU64>);
 
@@ -13,6 +14,11 @@ impl PageErrorCounter {
     pub fn get_count(&self) -> u64 {
         fence(SeqCst);
         self.0.load(SeqCst)
+    }
+
+    /// Counts a map whose bytes may have been wrong, and are right again.
+    pub fn increment_count(&self) {
+        self.0.fetch_add(1, SeqCst);
     }
 
     pub fn create_flag(&self) -> Arc<PageErrorFlag> {
@@ -45,7 +51,7 @@ impl PageErrorFlag {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("a page of a mapped file is unreadable")]
+#[error("a page of a mapped file was unreadable, or another program has written to it")]
 struct PageError;
 
 /// Whether `error` is from [`PageErrorCounter::check_count`].

@@ -48,7 +48,7 @@ pub struct StoredFile {
     map: SharedBytes,
     page_error: Arc<PageErrorFlag>,
     pub(crate) durability: Mutex<Durability>,
-    /// Whether the last verification found other content.
+    /// Whether the last verification found other content, or a foreign write has followed it.
     pub(crate) is_damaged: AtomicBool,
 }
 
@@ -130,9 +130,10 @@ impl FileStore {
                 }
             }
         }
+        let page_errors = PageErrorCounter::default();
         let directory = Directory {
-            modifications: Modifications::new(disk.watch_writes(path)?),
-            page_errors: PageErrorCounter::default(),
+            modifications: Modifications::new(disk.watch_writes(path)?, page_errors.clone()),
+            page_errors,
             disk,
             path: path.to_owned(),
             files: Mutex::new(files),
@@ -229,10 +230,17 @@ impl FileStore {
         self.directory().join(format!("{number}.{TEMPORARY_EXTENSION}"))
     }
 
-    /// The path of a spare file for about `expected_bytes`, or else an unused path.
+    /// The path of a spare file for about `expected_bytes`, or else an unused path. A file with another
+    /// link, such as one of a forked history, is never overwritten.
     pub(crate) fn select_temporary_path(&self, expected_bytes: u64) -> PathBuf {
         let spare = self.directory.spares.lock().take_best_fit(expected_bytes);
-        spare.unwrap_or_else(|| self.generate_temporary_path())
+        if let Some(path) = spare {
+            if self.disk().has_other_link(&path).is_ok_and(|has_link| !has_link) {
+                return path;
+            }
+            self.remove_unused_path(&path);
+        }
+        self.generate_temporary_path()
     }
 
     /// Keeps a file with a temporary name as a spare, or removes it.
@@ -288,7 +296,7 @@ impl FileStore {
         };
         let file = Arc::new(file);
         files.insert(id.hash, Some(file.clone()));
-        self.modifications().watch_new_files();
+        self.modifications().watch_file(&path);
         Ok((file, true))
     }
 
@@ -308,6 +316,7 @@ impl FileStore {
         if let Ok(file) = self.disk().open_file(&self.get_path(id.hash), OpenMode::Read) {
             file.load_huge_pages();
         }
+        self.modifications().watch_file(&self.get_path(id.hash));
         self.verify_file(id, |_| {})?;
         let register = || Ok(self.register_file(id, &self.get_path(id.hash))?.0);
         self.find_intact_file(id).map_or_else(register, Ok)
@@ -322,6 +331,7 @@ impl FileStore {
         });
         let rename = |(hash, file): (Digest, Option<Arc<StoredFile>>)| {
             let path = self.generate_temporary_path();
+            self.modifications().unwatch_file(&self.get_path(hash));
             match self.disk().rename_file(&self.get_path(hash), &path) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     // A rename can need space, and a removal does not.
@@ -395,5 +405,34 @@ impl FileStore {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_file(store: &FileStore, byte: u8) -> Arc<StoredFile> {
+        let mut writer = FileWriter::create(store, MIN_SPARE_BYTES).unwrap();
+        writer.append_bytes(&vec![byte; MIN_SPARE_BYTES as usize]).unwrap();
+        writer.finish().unwrap()
+    }
+
+    #[test]
+    fn reuse_of_a_file_changes_no_other_link_and_is_no_modification() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FileStore::open_system(&directory.path().join("store")).unwrap();
+        let link_path = directory.path().join("link");
+        // Spare files take at most as much space as the used ones.
+        let _used_file = write_file(&store, 0);
+        for byte in 1..4 {
+            let path = store.get_path(write_file(&store, byte).id.hash);
+            if byte == 1 {
+                std::fs::hard_link(path, &link_path).unwrap();
+            }
+            store.detach_unused_files(&BTreeSet::new())();
+            store.check_unmodified().unwrap();
+        }
+        assert!(std::fs::read(link_path).unwrap().iter().all(|byte| *byte == 1));
     }
 }

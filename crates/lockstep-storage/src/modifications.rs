@@ -1,12 +1,15 @@
 //! Writes of other programs to the files of a store. Such a write changes the mapped bytes at once,
 //! so a file counts as *modified* from then until it passes a verification.
+//!
+//! Caches, batches and merges may have read wrong bytes in between, even if the file is intact again.
+//! So the end of a modification counts as a page error, which voids every state loaded before it.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use lockstep_runtime::WriteWatcher;
+use lockstep_runtime::{PageErrorCounter, WriteWatcher};
 use lockstep_types::Digest;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -28,19 +31,27 @@ pub(crate) struct Modifications {
     files: Mutex<ModifiedFiles>,
     /// `false` only if no file is modified and no thread holds events that it has not recorded.
     needs_lock: AtomicBool,
+    page_errors: PageErrorCounter,
 }
 
 impl Modifications {
-    pub fn new(watcher: Option<Box<dyn WriteWatcher>>) -> Self {
-        Self { watcher, files: Mutex::default(), needs_lock: AtomicBool::new(false) }
+    pub fn new(watcher: Option<Box<dyn WriteWatcher>>, page_errors: PageErrorCounter) -> Self {
+        Self { watcher, files: Mutex::default(), needs_lock: AtomicBool::new(false), page_errors }
     }
 
     pub fn renew_watch(&self, directory: &Path) -> io::Result<()> {
         self.watcher.as_ref().map_or(Ok(()), |watcher| watcher.renew_watch(directory))
     }
 
-    pub fn watch_new_files(&self) {
+    pub fn watch_file(&self, path: &Path) {
+        self.watcher.iter().for_each(|watcher| watcher.watch_file(path));
         drop(self.lock_files());
+    }
+
+    /// Call it before the file at `path` is reused.
+    pub fn unwatch_file(&self, path: &Path) {
+        let _files = self.lock_files();
+        self.watcher.iter().for_each(|watcher| watcher.unwatch_file(path));
     }
 
     /// Records every write that has completed.
@@ -79,10 +90,11 @@ impl Modifications {
         self.lock_files().last_writes.get(&hash).copied()
     }
 
-    /// Forgets the writes to a file up to `last_write`. A later one keeps it modified.
+    /// Turns the writes to a file up to `last_write` into a page error. A later one keeps it modified.
     pub fn clear_writes(&self, hash: Digest, last_write: Option<WriteNumber>) {
         let mut files = self.lock_files();
-        if files.last_writes.get(&hash).copied() == last_write {
+        if last_write.is_some() && files.last_writes.get(&hash).copied() == last_write {
+            self.page_errors.increment_count();
             files.last_writes.remove(&hash);
         }
     }

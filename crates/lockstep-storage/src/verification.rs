@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_runtime::OpenMode;
-use lockstep_types::IndexFile;
+use lockstep_types::{Digest, IndexFile};
 
 use crate::content::{ReadMode, finish_file_id, hash_content, write_back_in_steps};
 use crate::files::Durability;
@@ -73,29 +73,32 @@ impl FileStore {
         }
     }
 
-    /// Verifies the files that [`Self::check_unmodified`] fails on. It passes again if all are intact.
+    /// Verifies the files that [`Self::check_unmodified`] fails on. Each intact one becomes a page error.
     pub fn verify_modified_files(&self) -> io::Result<()> {
-        self.verify_modified_files_except(|_| false)
-    }
-
-    /// Like [`Self::verify_modified_files`], once nothing reads the files that are known as damaged.
-    pub fn forget_damaged_files(&self) -> io::Result<()> {
-        self.verify_modified_files_except(|file| file.is_damaged.load(Relaxed))
-    }
-
-    fn verify_modified_files_except(&self, is_unread: fn(&StoredFile) -> bool) -> io::Result<()> {
-        let modifications = self.modifications();
-        if !modifications.is_any_modified() {
-            return Ok(());
-        }
-        for hash in modifications.list_modified_files(&self.list_hashes()) {
-            let last_write = modifications.get_last_write(hash);
-            match self.find_file(hash).filter(|file| !is_unread(file)) {
+        for hash in self.list_modified_hashes() {
+            let last_write = self.modifications().get_last_write(hash);
+            match self.find_file(hash) {
                 Some(file) => self.verify_mapped_file(&file, |_| {})?,
-                None => modifications.clear_writes(hash, last_write),
+                None => self.modifications().clear_writes(hash, last_write),
             }
         }
         Ok(())
+    }
+
+    /// Turns each modified file into a page error. It counts as damaged until it is opened again.
+    pub fn invalidate_modified_files(&self) {
+        for hash in self.list_modified_hashes() {
+            let last_write = self.modifications().get_last_write(hash);
+            self.find_file(hash).inspect(|file| file.is_damaged.store(true, Relaxed));
+            self.modifications().clear_writes(hash, last_write);
+        }
+    }
+
+    fn list_modified_hashes(&self) -> Vec<Digest> {
+        match self.modifications().is_any_modified() {
+            true => self.modifications().list_modified_files(&self.list_hashes()),
+            false => Vec::new(),
+        }
     }
 
     /// Compares the device's copy of `file` with its hash, and writes it again from the page cache if

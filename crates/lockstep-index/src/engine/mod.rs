@@ -149,8 +149,8 @@ impl Engine {
         self.components.publisher.get_version_at(batch_uid)
     }
 
-    /// Runs `read` on a `version` of this engine, and classifies its failures. It also fails while
-    /// another program's write to an index file is unverified, which `verify_files` ends.
+    /// Runs `read` on a `version` of this engine, and classifies its failures. It also fails after
+    /// another program's write to an index file, until the state that may derive from it is replaced.
     pub fn run_checked_read<T>(
         &self,
         version: &Version,
@@ -225,6 +225,8 @@ impl Engine {
         operation: impl FnOnce(&Checkpointer) -> io::Result<T> + Send,
     ) -> Result<T, EngineError> {
         let Components { checkpointer, preparer, suspected_corruption, .. } = &*self.components;
+        // Earlier foreign writes then void only the old version.
+        self.components.files.invalidate_modified_files();
         let page_errors = self.components.files.page_errors();
         let count = page_errors.get_count();
         // A success has published its version, whose first use reports a page error.
@@ -234,10 +236,6 @@ impl Engine {
         *self.components.computed_batch.lock() = ComputedBatch::default();
         self.components.split_cache.clear();
         *suspected_corruption.lock() = None;
-        if result.is_ok() {
-            // After an error, reads fail and start a scrub.
-            self.components.files.forget_damaged_files().ok();
-        }
         result
     }
 
@@ -245,12 +243,14 @@ impl Engine {
     fn scrub_version(&self, verifies_documents: bool) -> io::Result<Option<AppliedPosition>> {
         let Components { files, publisher, checkpointer, preparer, .. } = &*self.components;
         let Some(version) = publisher.get_version() else { return Ok(None) };
-        // An overlay is rebuilt below. Any other modified file that is damaged fails the scrub.
+        // The next load builds an overlay again. Any other modified file that is damaged fails the scrub.
         if let Err(error) = files.verify_modified_files()
             && maintenance::find_corrupt_overlays(&version).is_empty()
         {
             return Err(error);
         }
+        files.invalidate_modified_files();
+        files.page_errors().check_count(version.page_error_count)?;
         let corrupt_overlays = run_deferrable_job("index-scrub", 1, || {
             // The documents are read through their maps, whose page faults read nothing ahead.
             let store = if verifies_documents { files.clone() } else { files.without_caching() };
@@ -269,7 +269,6 @@ impl Engine {
                 maintenance::rebuild_overlays(files, publisher, preparer, &corrupt_overlays)
             });
             preparer.cache.clear();
-            files.forget_damaged_files()?;
         }
         checkpointer.repair_checkpoint_file()?;
         *self.components.suspected_corruption.lock() = None;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use lockstep_index::columns::Columns;
 use lockstep_index::filter::evaluate_deletion_filter;
 use lockstep_index::{EngineOptions, MergePolicy, StorageLimits};
-use lockstep_types::{IndexEngine, IndexFile, IndexOperation};
+use lockstep_types::{EngineError, IndexEngine, IndexFile, IndexOperation};
 use serde_json::json;
 
 use crate::harness::{INDEX_UID, Task, TestEngine, list_documents};
@@ -23,7 +23,10 @@ fn create_price_list(ids: Range<u32>, price: u32) -> Task {
 }
 
 fn create_engine(document_count: u32) -> TestEngine {
-    let engine = TestEngine::new();
+    add_documents(TestEngine::new(), document_count)
+}
+
+fn add_documents(engine: TestEngine, document_count: u32) -> TestEngine {
     let settings = json!({ "searchableAttributes": ["name"], "filterableAttributes": ["price"] });
     engine.apply_task(Task::update_settings(settings));
     engine.apply_task(create_documents(0..document_count, 0));
@@ -190,7 +193,7 @@ fn corrupt_overlay_files(engine: &TestEngine) {
 #[test]
 fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
     const CHANGE_COUNT: u32 = 100_000;
-    let engine = create_engine(4 * CHANGE_COUNT);
+    let engine = add_documents(TestEngine::new().without_write_events(), 4 * CHANGE_COUNT);
     let rows = (0..CHANGE_COUNT).map(|id| json!({ "id": id, "price": id + 1 }));
     engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
     for compacts in [false, true] {
@@ -202,7 +205,6 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
             assert_eq!(get_layer_count(&engine), 1);
         }
         assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
-        assert!(engine.run_checked_read(|| ()).is_err());
         assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
         assert_eq!(engine.run_checked_read(|| count_price(&engine, 7)).unwrap(), 1);
     }
@@ -210,7 +212,7 @@ fn the_scrub_rebuilds_a_corrupt_overlay_also_after_its_compaction() {
 
 #[test]
 fn the_scrub_rebuilds_a_corrupt_overlay_in_the_served_and_each_staged_version() {
-    let engine = create_engine(400_000);
+    let engine = add_documents(TestEngine::new().without_write_events(), 400_000);
     let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));
     engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
     corrupt_overlay_files(&engine);
@@ -229,6 +231,25 @@ fn the_scrub_rebuilds_a_corrupt_overlay_in_the_served_and_each_staged_version() 
     }
     engine.apply_task(create_price_list(3..4, 7));
     assert_eq!(count_price(&engine, 7), 2);
+}
+
+#[test]
+fn a_foreign_write_to_an_overlay_fails_reads_until_the_next_load() {
+    let engine = create_engine(400_000);
+    let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));
+    engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
+    corrupt_overlay_files(&engine);
+    assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
+    assert!(engine.run_checked_read(|| ()).is_err());
+    let error = engine.engine.verify_files().unwrap_err();
+    assert!(
+        matches!(&error, EngineError::Io(it) if lockstep_runtime::is_page_error(it)),
+        "{error}"
+    );
+    assert!(engine.run_checked_read(|| ()).is_err());
+    engine.engine.load_committed_state().unwrap();
+    assert_eq!(engine.run_checked_read(|| count_price(&engine, 7)).unwrap(), 1);
+    assert_eq!(engine.engine.scrub_state().unwrap(), engine.get_position());
 }
 
 #[test]

@@ -3,6 +3,10 @@
 #[path = "shard_oracle.rs"]
 pub mod shard_oracle;
 
+// Other test targets include this file by its path.
+#[path = "harness/unwatched_disk.rs"]
+mod unwatched_disk;
+
 use std::sync::{Arc, Mutex};
 
 use lockstep_index::{Engine, EngineOptions, IndexView};
@@ -99,6 +103,17 @@ impl TestEngine {
         assert_eq!(engine.load_committed_state().unwrap(), None);
         let shadow = Mutex::new(ShadowCluster::from_environment(&options));
         Self { engine, directory, options, shadow, clock_offset: 0, engine_version: ENGINE_VERSION }
+    }
+
+    /// Replaces this new engine by one that learns of no write to its files.
+    pub fn without_write_events(mut self) -> Self {
+        assert_eq!(self.get_position(), None);
+        let disk = Arc::new(unwatched_disk::UnwatchedDisk);
+        drop(self.engine);
+        self.engine =
+            Engine::open_on_disk(disk, self.directory.path(), self.options.clone()).unwrap();
+        self.engine.load_committed_state().unwrap();
+        self
     }
 
     /// Opens the directory again without loading its state.

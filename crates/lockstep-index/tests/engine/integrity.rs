@@ -1,5 +1,7 @@
 //! Checksums of records, the checks of digests and versions, and the splitting of large inputs.
 
+mod foreign_writes;
+
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -13,7 +15,11 @@ use serde_json::{Value, json};
 use crate::harness::{Task, TestEngine, list_documents};
 
 fn create_engine(storage_limits: StorageLimits) -> TestEngine {
-    let engine = TestEngine::with_options(EngineOptions {
+    configure_index(create_empty_engine(storage_limits))
+}
+
+fn create_empty_engine(storage_limits: StorageLimits) -> TestEngine {
+    TestEngine::with_options(EngineOptions {
         indexing_thread_count: 2,
         merges_in_background: false,
         merge_policy: MergePolicy {
@@ -23,7 +29,10 @@ fn create_engine(storage_limits: StorageLimits) -> TestEngine {
         },
         storage_limits,
         ..EngineOptions::default()
-    });
+    })
+}
+
+fn configure_index(engine: TestEngine) -> TestEngine {
     engine.apply_task(Task::update_settings(json!({ "searchableAttributes": ["name"] })));
     engine
 }
@@ -180,7 +189,8 @@ fn a_failed_transfer_deletes_no_file_of_an_unreadable_checkpoint() {
 
 #[test]
 fn a_replaced_file_does_not_make_its_old_map_intact() {
-    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
+    let limits = StorageLimits { max_heap_section_bytes: 0, ..Default::default() };
+    let engine = configure_index(create_empty_engine(limits).without_write_events());
     engine.try_apply_batch(&[create_documents(0..24), create_documents(24..48)]).unwrap();
     let checkpoint = engine.commit_checkpoint();
     let file = *checkpoint.files.iter().max_by_key(|file| file.size_bytes).unwrap();
@@ -393,7 +403,7 @@ fn large_patch_layers_merge_outside_batches_and_the_newest_wins() {
 }
 
 #[test]
-fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
+fn no_read_succeeds_between_a_foreign_write_and_the_next_load() {
     let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
     engine.apply_task(create_documents(0..24));
     let checkpoint = engine.commit_checkpoint();
@@ -411,7 +421,9 @@ fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
                 .run_checked_read(|| unreachable!())
                 .is_err_and(|error| matches!(error, EngineError::Io(_)))
         );
-        engine.engine.verify_files().unwrap();
+        assert!(matches!(engine.engine.verify_files(), Err(EngineError::Io(_))));
+        assert!(!can_read(), "the published version may derive from other bytes");
+        engine.engine.load_committed_state().unwrap();
         assert!(can_read());
 
         write_byte(bytes[0] ^ 1);
@@ -424,38 +436,4 @@ fn no_read_succeeds_between_a_foreign_write_and_the_verification_of_its_file() {
         engine.engine.install_checkpoint(&checkpoint).unwrap();
         assert!(can_read());
     }
-}
-
-#[test]
-fn a_scrub_discards_what_filters_derived_from_bytes_that_were_wrong_for_a_time() {
-    let engine = create_engine(StorageLimits { max_heap_section_bytes: 0, ..Default::default() });
-    engine.apply_task(Task::update_settings(json!({"filterableAttributes": ["fits", "make"]})));
-    let documents = (0..4000).map(|id| {
-        let make = ["mazda", "volvo"][id % 2];
-        json!({"id": id, "make": make, "fits": [{"make": make, "year": id}]})
-    });
-    engine.apply_task(Task::replace_documents(Value::from_iter(documents)));
-    let count_matches = || {
-        ["make = mazda", "fits.{make = mazda AND year >= 0}"].map(|text| {
-            let filter = lockstep_index::filter::Filter::parse(text, ErrorCode::BadRequest);
-            let matches = filter.unwrap().unwrap().evaluate(&engine.get_index());
-            matches.iter().map(|documents| documents.cardinality()).sum::<u64>()
-        })
-    };
-    let replace_in_files = |old: &[u8], new: &[u8]| {
-        for path in list_paths(&engine, "index") {
-            let (Ok(file), Ok(bytes)) =
-                (fs::File::options().write(true).open(&path), fs::read(&path))
-            else {
-                continue;
-            };
-            let windows = (0..).zip(bytes.windows(old.len())).filter(|(_, window)| *window == old);
-            windows.for_each(|(offset, _)| file.write_all_at(new, offset).unwrap());
-        }
-    };
-    replace_in_files(b"mazda", b"mazdb");
-    (0..3).for_each(|_| assert_eq!(count_matches(), [0, 0]));
-    replace_in_files(b"mazdb", b"mazda");
-    engine.engine.verify_files().unwrap();
-    assert_eq!(count_matches(), [2000, 2000]);
 }

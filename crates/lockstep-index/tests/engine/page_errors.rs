@@ -17,25 +17,24 @@ fn create_engine() -> TestEngine {
         merge_policy: MergePolicy { tail_document_count: 1, ..Default::default() },
         storage_limits: StorageLimits { max_heap_section_bytes: 0, ..Default::default() },
         ..EngineOptions::default()
-    });
+    })
+    .without_write_events();
     engine.apply_task(Task::update_settings(json!({ "filterableAttributes": ["price"] })));
     let rows = (0..3000).map(|id| json!({ "id": id, "name": format!("pad {id}"), "price": id }));
     engine.apply_task(Task::replace_documents(Value::from_iter(rows)));
     engine
 }
 
-/// Truncates the file `id` during `operation`, through a name that the engine does not watch.
+/// Truncates the file `id` during `operation`.
 fn run_with_unreadable_file<T>(
     engine: &TestEngine,
     id: IndexFile,
     readable_bytes: u64,
     operation: impl FnOnce() -> T,
 ) -> T {
-    let link_directory = tempfile::tempdir_in(engine.directory.path()).unwrap();
-    let link_path = link_directory.path().join("link");
-    fs::hard_link(engine.directory.path().join(format!("{}.index", id.hash)), &link_path).unwrap();
-    let content = fs::read(&link_path).unwrap();
-    let file = fs::File::options().write(true).open(&link_path).unwrap();
+    let path = engine.directory.path().join(format!("{}.index", id.hash));
+    let content = fs::read(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
     file.set_len(readable_bytes).unwrap();
     let result = operation();
     file.write_all_at(&content, 0).unwrap();

@@ -54,6 +54,10 @@ impl Disk for SystemDisk {
         fs::hard_link(source, destination)
     }
 
+    fn has_other_link(&self, path: &Path) -> io::Result<bool> {
+        Ok(rustix::fs::stat(path)?.st_nlink > 1)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }

@@ -1,65 +1,114 @@
 //! The writes to the files of a directory, from inotify or from their change times.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
+use std::ffi::{CStr, OsString};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
 use crate::WriteWatcher;
 
+/// A write through a shared map has no event until its file is closed. Without `MASK_ADD`, the kernel
+/// clears the mask of an existing watch for a moment.
+const WATCH_FLAGS: WatchFlags =
+    WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE).union(WatchFlags::MASK_ADD);
+
 /// The limits of inotify are shared by all processes of a user, so any of them can exhaust them.
 pub(super) fn create_watcher(directory: &Path) -> io::Result<Box<dyn WriteWatcher>> {
     match InotifyWatcher::new(directory) {
         Ok(watcher) => Ok(Box::new(watcher)),
-        Err(error) => {
-            tracing::warn!(
-                %error,
-                "cannot use inotify, so each search reads the change times of all index files; \
-                 raise fs.inotify.max_user_instances and max_user_watches, and restart the node"
-            );
-            Ok(Box::new(ChangeTimeWatcher::new(directory)?))
-        }
+        Err(error) => Ok(Box::new(create_fallback_watcher(directory, &error))),
     }
 }
 
-struct InotifyWatcher(OwnedFd);
+fn create_fallback_watcher(directory: &Path, error: &io::Error) -> ChangeTimeWatcher {
+    tracing::warn!(
+        %error,
+        "cannot use inotify, so each search reads the change times of all index files; \
+         raise fs.inotify.max_user_instances and max_user_watches, and restart the node"
+    );
+    ChangeTimeWatcher::new(directory)
+}
+
+struct InotifyWatcher {
+    inotify: OwnedFd,
+    directory: PathBuf,
+    /// By watch descriptor. The directory's watch misses the writes through links in other directories.
+    file_paths: Mutex<BTreeMap<i32, PathBuf>>,
+    /// Present once a file could not be watched.
+    fallback: OnceLock<ChangeTimeWatcher>,
+}
 
 impl InotifyWatcher {
     fn new(directory: &Path) -> io::Result<Self> {
-        let watcher = Self(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?);
+        let watcher = Self {
+            inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
+            directory: directory.to_owned(),
+            file_paths: Mutex::default(),
+            fallback: OnceLock::new(),
+        };
         watcher.renew_watch(directory)?;
         Ok(watcher)
+    }
+
+    /// Makes `descriptor` the only watch that reports `path`.
+    fn set_file_watch(&self, path: &Path, descriptor: Option<i32>) {
+        let mut paths = self.file_paths.lock();
+        for (old, _) in paths.extract_if(.., |old, it| it == path && Some(*old) != descriptor) {
+            // The watch of a deleted file has ended by itself.
+            inotify::remove_watch(&self.inotify, old).ok();
+        }
+        paths.extend(descriptor.map(|descriptor| (descriptor, path.to_owned())));
     }
 }
 
 impl WriteWatcher for InotifyWatcher {
     fn renew_watch(&self, directory: &Path) -> io::Result<()> {
-        // A write through a shared map has no event until its file is closed. Without `MASK_ADD`,
-        // the kernel clears the mask of an existing watch for a moment.
-        let flags = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MASK_ADD;
-        Ok(inotify::add_watch(&self.0, directory, flags).map(drop)?)
+        Ok(inotify::add_watch(&self.inotify, directory, WATCH_FLAGS).map(drop)?)
+    }
+
+    fn watch_file(&self, path: &Path) {
+        match inotify::add_watch(&self.inotify, path, WATCH_FLAGS) {
+            Ok(descriptor) => self.set_file_watch(path, Some(descriptor)),
+            Err(Errno::NOENT) => {}
+            Err(error) => {
+                self.fallback
+                    .get_or_init(|| create_fallback_watcher(&self.directory, &error.into()));
+            }
+        }
+    }
+
+    fn unwatch_file(&self, path: &Path) {
+        self.set_file_watch(path, None);
     }
 
     fn has_events(&self) -> bool {
-        rustix::io::ioctl_fionread(&self.0) != Ok(0)
+        rustix::io::ioctl_fionread(&self.inotify) != Ok(0)
+            || self.fallback.get().is_some_and(WriteWatcher::has_events)
     }
 
     fn take_file_names(&self) -> Option<Vec<String>> {
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let mut reader = inotify::Reader::new(&self.0, &mut buffer);
-        let (mut names, mut is_complete) = (Vec::new(), true);
+        let mut reader = inotify::Reader::new(&self.inotify, &mut buffer);
+        let mut names =
+            self.fallback.get().map_or(Some(Vec::new()), WriteWatcher::take_file_names)?;
+        let (paths, mut is_complete) = (self.file_paths.lock(), true);
         loop {
             match reader.next() {
+                // This ends a watch, and is no write.
+                Ok(event) if event.events().contains(ReadFlags::IGNORED) => {}
                 Ok(event) => {
                     is_complete &= !event.events().contains(ReadFlags::QUEUE_OVERFLOW);
-                    names.extend(event.file_name().map(|name| name.to_string_lossy().into_owned()));
+                    let name = (event.file_name().map(CStr::to_string_lossy))
+                        .or_else(|| Some(paths.get(&event.wd())?.file_name()?.to_string_lossy()));
+                    names.extend(name.map(String::from));
                 }
                 Err(error) => return (is_complete && error == Errno::AGAIN).then_some(names),
             }
@@ -77,9 +126,9 @@ struct ChangeTimeWatcher {
 }
 
 impl ChangeTimeWatcher {
-    fn new(directory: &Path) -> io::Result<Self> {
-        let known_times = RwLock::new(read_change_times(directory)?);
-        Ok(Self { directory: directory.to_owned(), known_times })
+    fn new(directory: &Path) -> Self {
+        let known_times = RwLock::new(read_change_times(directory).unwrap_or_default());
+        Self { directory: directory.to_owned(), known_times }
     }
 }
 
@@ -107,6 +156,11 @@ impl WriteWatcher for ChangeTimeWatcher {
     fn renew_watch(&self, _directory: &Path) -> io::Result<()> {
         Ok(())
     }
+
+    /// A change time belongs to the file, and not to one of its links.
+    fn watch_file(&self, _path: &Path) {}
+
+    fn unwatch_file(&self, _path: &Path) {}
 
     fn has_events(&self) -> bool {
         let Ok(current) = read_change_times(&self.directory) else { return true };
@@ -137,7 +191,7 @@ mod tests {
         }
         let watchers: [Box<dyn WriteWatcher>; 2] = [
             Box::new(InotifyWatcher::new(directory.path()).unwrap()),
-            Box::new(ChangeTimeWatcher::new(directory.path()).unwrap()),
+            Box::new(ChangeTimeWatcher::new(directory.path())),
         ];
         // Change times advance with the kernel's timer tick.
         std::thread::sleep(std::time::Duration::from_millis(20));

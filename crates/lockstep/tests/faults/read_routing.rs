@@ -177,7 +177,7 @@ async fn overwritten_column_changes_no_answer() -> Result<()> {
 }
 
 /// Truncating a mapped file has the effect of a read error on its pages. It is done through another
-/// name, so that the node is not notified of it.
+/// name, which the node watches too.
 async fn import_and_truncate(cluster: &Cluster, parts: &Value) -> Result<Vec<(PathBuf, u64)>> {
     let task_uid = cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, parts).await?;
     wait_for_status_number(cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid).await?;
