@@ -82,6 +82,10 @@ pub(crate) async fn serve_read(api: &Api, request: &mut Request, parse: ReadPars
         is_large.then(|| api.config.memory_budget.force_reserve(request_bytes as u64));
     let execute = Some(execute).filter(|_| !is_large);
     let allows_stale = mode != ReadMode::Fresh;
+    // A lease holder's answer is stale if a shard is behind.
+    if api.node.config().replica.refuses_stale_reads {
+        options::require_fresh_answer(&mut request.head.headers);
+    }
     let mut read =
         local::HttpRead { api, request, access, body, parse, execute, wait_timeout, allows_stale };
     match terms {

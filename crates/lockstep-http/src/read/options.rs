@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hyper::HeaderMap;
-use hyper::header::HeaderName;
+use hyper::header::{HeaderName, HeaderValue};
 use lockstep_cluster::read::{MinTask, ReadMode, ReadOptions};
 use lockstep_types::{ApiError, ErrorCode};
 
@@ -41,6 +41,11 @@ pub(crate) fn parse_read_mode(headers: &HeaderMap) -> ApiResult<ReadMode> {
             Err(build_header_error(&READ_HEADER, "expected `fresh` or `local`"))
         }
     })
+}
+
+/// Makes the node to which a request is forwarded refuse a stale answer.
+pub(super) fn require_fresh_answer(headers: &mut HeaderMap) {
+    headers.insert(&READ_HEADER, HeaderValue::from_static("fresh"));
 }
 
 fn parse_max_value(headers: &HeaderMap, name: &HeaderName) -> ApiResult<Option<u64>> {

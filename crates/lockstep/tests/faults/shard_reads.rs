@@ -11,7 +11,7 @@ use crate::create_options;
 const PLACEMENTS: [(&str, &[u32]); 3] = [("first", &[0]), ("second", &[1]), ("both", &[0, 1])];
 
 /// Returns three voters in shard 0, and the three members of shard 1.
-async fn start_two_shards() -> Result<(Cluster, Vec<usize>)> {
+pub async fn start_two_shards() -> Result<(Cluster, Vec<usize>)> {
     let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
     let join = |_| cluster.join_node(0, &["--non-voting", "--shard", "1"]);
     let members: Vec<_> = (0..3).map(join).collect::<Result<_>>()?;
@@ -165,6 +165,23 @@ async fn local_read_waits_for_another_shard_until_min_task_timeout() -> Result<(
     };
     let (response, ()) = tokio::join!(lockstep_verify::Response::receive(request), heal_network);
     assert_eq!(response?.into_success()?["lastAppliedTaskUid"], task_uid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_that_refuses_stale_reads_relays_no_stale_answer() -> Result<()> {
+    let (mut cluster, members) = start_two_shards().await?;
+    cluster.terminate_node(members[0]).await?;
+    cluster.add_arguments(members[0], &["--stale-reads", "refuse"]);
+    cluster.verify_convergence().await?;
+    cluster.partition_nodes(&[cluster.wait_for_leader().await?], &members);
+    let parts = generate_parts(0..1);
+    cluster.get_client(0).run_task(Method::POST, "/indexes/other/documents", &parts).await?;
+    // The members have lost their leases, and lack that task. A voter's answer is stale.
+    for _ in 0..3 {
+        let response = cluster.get_client(members[0]).get("/indexes/second/search").await?;
+        assert_ne!(response.body["stale"], true, "{}", response.body);
+    }
     Ok(())
 }
 

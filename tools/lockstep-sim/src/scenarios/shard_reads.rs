@@ -131,3 +131,93 @@ fn fan_out_outlasts_a_silent_member_and_sheds_the_excess_of_one_shard() {
         assert_eq!(run_reads(simulation, [1, 1]).refused_count, 0);
     });
 }
+
+/// A call to shard 1 that accepts a stale answer.
+struct SingleCall {
+    node: Arc<Node>,
+    position: AppliedPosition,
+}
+
+#[derive(Debug, PartialEq)]
+enum CallOutcome {
+    Current,
+    Stale,
+    Refused(ErrorCode),
+}
+
+impl ReadExecutor for SingleCall {
+    type Response = CallOutcome;
+
+    fn is_backlogged(&self) -> bool {
+        false
+    }
+
+    async fn execute_locally(&mut self, gate: &ReadGate<'_>) -> LocalOutcome<CallOutcome> {
+        let VersionCheck::Accepted(freshness) = gate.check_version(Some(self.position)) else {
+            panic!("the receiver has no lease")
+        };
+        let version = ReadVersion { position: self.position, freshness, allows_stale: true };
+        let requests = vec![(1, Bytes::new())];
+        let calls = ShardCalls { version, tenant: 0, is_admitted: true, requests };
+        let replies = self.node.replica().reads.call_shards(gate, calls).unwrap();
+        LocalOutcome::Answered(match replies.await {
+            Ok(_) => CallOutcome::Current,
+            Err(ShardFailure::Behind(_)) => CallOutcome::Stale,
+            Err(ShardFailure::Refused(error)) => CallOutcome::Refused(error.code),
+        })
+    }
+
+    fn encode_request(&self) -> Bytes {
+        unreachable!("the receiver has a lease")
+    }
+
+    fn decode_response(_: Bytes) -> Option<CallOutcome> {
+        None
+    }
+}
+
+/// Each of `hosts` gives `reply` after `duration`.
+fn call_members(
+    simulation: &mut Simulation,
+    hosts: &[usize],
+    duration: Duration,
+    reply: Result<Bytes, Decline>,
+) -> CallOutcome {
+    for &host in hosts {
+        let reply = reply.clone();
+        simulation.get_node(host).replica().reads.set_read_handler(Arc::new(move |_, _| {
+            let reply = reply.clone();
+            sleep(duration).map(move |()| reply).boxed()
+        }));
+    }
+    let position = simulation.get_process(0).engine.get_version().unwrap().position.unwrap();
+    simulation.call_node(0, async move |node| {
+        let read = &mut SingleCall { node: node.clone(), position };
+        node.replica().reads.serve_read(read, ReadOptions::default()).await.unwrap()
+    })
+}
+
+#[test]
+fn lagging_member_answers_only_if_the_others_are_silent() {
+    run_cluster(3, |simulation, _, _| {
+        simulation.add_shards(1..2);
+        let [lagging, current @ ..] = SHARD_HOSTS[0];
+        simulation.get_process(lagging).engine.set_batches_stalled(true);
+        simulation.run_layout_task(crate::sharded_workload::create_index_creation("first", &[0]));
+        simulation.wait_until(|simulation| !simulation.is_fresh(lagging));
+        simulation.run_for_millis(3000);
+        for seconds in [1, 3, 8] {
+            let duration = Duration::from_secs(seconds);
+            let outcome = call_members(simulation, &current, duration, Ok(Bytes::new()));
+            assert_eq!(outcome, CallOutcome::Current, "a call of {seconds} s");
+        }
+        let outcome = call_members(simulation, &current, Duration::ZERO, Err(Decline::Overloaded));
+        assert_eq!(outcome, CallOutcome::Refused(ErrorCode::TooManySearchRequests));
+
+        simulation.router.lock().blocked_links.extend(current.map(|host| (host, 0)));
+        let started_at = simulation.now;
+        let outcome = call_members(simulation, &current, Duration::ZERO, Ok(Bytes::new()));
+        assert_eq!(outcome, CallOutcome::Stale);
+        assert!(simulation.now - started_at < Duration::from_millis(1500));
+    });
+}

@@ -1,7 +1,8 @@
 //! The part of a read that the members of one shard compute, at the version of the receiving node.
 //!
 //! That node has checked its own lease, so a member needs none. A member that lacks the version
-//! offers its newest one instead, which is fresh if the member's own lease is usable.
+//! offers its newest one instead, which is fresh if the member's own lease is usable. A stale offer is
+//! the last resort: it is taken only if every other member is behind, declines or is silent.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::read::forwarded_read::{
     ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION, Requirement, ShardTerms,
 };
 use crate::read::forwarding::{Attempts, Forwarder};
-use crate::read::long_reads::{Decline, OlderVersion, ReadReply};
+use crate::read::long_reads::{Decline, OlderVersion, POLL_DURATION, ReadReply};
 use crate::read::shard_batches::{ShardBatch, answer_batch};
 use crate::read::shard_limits::CallPermit;
 use crate::replica::count_tasks;
@@ -30,6 +31,8 @@ const BRIEF_VERSION_WAIT: Duration = Duration::from_millis(2);
 const LONG_VERSION_WAIT: Duration = Duration::from_millis(100);
 /// How long a fresh read waits for a shard whose members are all behind, beyond `minTaskTimeoutMs`.
 const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
+/// A stale offer is taken once no member has said for this long that it is working on the call.
+const MAX_MEMBER_SILENCE: Duration = POLL_DURATION.saturating_mul(4);
 /// How long a call waits in the queue of a member, if another can take it.
 const MAX_QUEUE_DURATION: Duration = Duration::from_millis(25);
 /// Once half of the credit for hedges is spent, the rest is for calls that take this long.
@@ -75,12 +78,11 @@ impl ReadCoordinator {
                 return Err(ShardFailure::Behind(*offer));
             }
             let stale_offer = offers().max_by_key(|offer| offer.position.batch_uid).copied();
-            let stale_offer = stale_offer.filter(|_| allows_stale);
+            // An overloaded member has the version.
+            let stale_offer =
+                stale_offer.filter(|_| allows_stale && attempts.overloaded_count == 0);
             let now = Instant::now();
             let is_lag_overdue = now >= lag_deadline || terms.is_stale;
-            if let Some(offer) = stale_offer.filter(|_| now >= lag_deadline) {
-                return Err(ShardFailure::Behind(offer));
-            }
             if attempts.failed_targets.len() >= super::route::MAX_FAILURE_COUNT {
                 return Err(ShardFailure::Refused(build_failure_error(None)));
             }
@@ -110,11 +112,15 @@ impl ReadCoordinator {
                 continue;
             }
             let last_reply_at = attempts.progress.get_last_reply_time().unwrap_or(round_started_at);
+            let silent_since = last_reply_at.max(round_started_at);
             let deadline = match stale_offer {
-                Some(_) => lag_deadline,
-                None => last_reply_at.max(round_started_at) + MAX_FORWARD_DURATION,
+                Some(_) => lag_deadline.max(silent_since + MAX_MEMBER_SILENCE),
+                None => silent_since + MAX_FORWARD_DURATION,
             };
             if now >= deadline {
+                if let Some(offer) = stale_offer {
+                    return Err(ShardFailure::Behind(offer));
+                }
                 forwarder.breaker.record_timeout(started_at);
                 break;
             }
