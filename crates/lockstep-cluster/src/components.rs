@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_payload::PayloadStore;
 use lockstep_runtime::{Endpoint, Runtime};
-use lockstep_types::IndexEngine;
+use lockstep_types::{ApiError, IndexEngine};
 
 use crate::ClusterConfig;
 use crate::apply::{
@@ -22,7 +22,7 @@ use crate::read::{PeerMonitor, ReadCoordinator};
 use crate::replica::{PeerKeys, ReplicaContext, ReplicaState};
 use crate::retention::{PayloadKeeper, RetentionPlanner};
 use crate::scrub::Scrubber;
-use crate::snapshot::{SnapshotClient, SnapshotServer};
+use crate::snapshot::{SnapshotClient, SnapshotServer, TrustCheck};
 
 pub struct ReplicaComponents {
     pub(crate) context: Arc<ReplicaContext>,
@@ -38,6 +38,7 @@ pub struct ReplicaComponents {
     pub(crate) peers: Arc<PeerMonitor>,
     applier: Arc<Applier>,
     checkpointer: Arc<Checkpointer>,
+    trust_check: Arc<TrustCheck>,
     pub inspector: Arc<Inspector>,
     pub(crate) background_tasks: BackgroundTasks,
 }
@@ -77,6 +78,7 @@ impl ReplicaComponents {
         let scrubber = Scrubber::new(context.clone(), state.clone());
         let snapshot_server = SnapshotServer::new(context.clone(), state.clone());
         let snapshots = SnapshotClient::new(context.clone(), state.clone());
+        let trust_check = TrustCheck::new(context.clone(), state.clone());
         let payload_keeper = PayloadKeeper::new(context.clone(), state.clone(), snapshots.clone());
         let retention = RetentionPlanner::new(context.clone(), state.clone());
         let decider = BatchDecider::new(context.clone());
@@ -156,9 +158,16 @@ impl ReplicaComponents {
             preparer,
             applier,
             checkpointer,
+            trust_check,
             inspector,
             background_tasks: tasks,
         }
+    }
+
+    /// Like [`Consensus::trust_disk`], unless that would lose a shard.
+    pub async fn trust_disk(&self) -> Result<(), ApiError> {
+        self.trust_check.check_shard_checkpoints().await?;
+        self.context.consensus.trust_disk().await
     }
 
     /// Commits a last checkpoint and stops the background tasks. Call it before Raft stops.

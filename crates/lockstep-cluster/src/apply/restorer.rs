@@ -98,8 +98,22 @@ impl Restorer {
     }
 
     async fn replace_state(&self, restore: Restore) -> Result<(), TransferError> {
+        if restore == Restore::AheadOfLog
+            && let Some(checkpoint) = self.context.engine.get_committed_checkpoint()
+            && verify_checkpoint(&self.context, &checkpoint) == DigestCheck::Matches
+        {
+            self.state.update_progress(|progress| {
+                let pending_restore = &mut progress.pending_restore;
+                let is_unchanged = *pending_restore == Some(restore);
+                if is_unchanged {
+                    *pending_restore = Some(Restore::FromLocalCheckpoint);
+                }
+                is_unchanged
+            });
+            return Ok(());
+        }
         // The source of a rejected copy may still offer it.
-        if restore == Restore::FromSnapshot && self.install_fallback().await? {
+        if restore != Restore::ByRepair && self.install_fallback().await? {
             return Ok(());
         }
         let no_source = match self.snapshots.transfer_snapshot().await {

@@ -399,7 +399,7 @@ impl LeaseHolder {
         }
         // A checkpoint's batch was finished, and a copied one committed, before the request.
         let restore_after_fork = if count_batches(base) > reply.finished_batch_count {
-            Some(Restore::FromSnapshot)
+            Some(Restore::AheadOfLog)
         } else {
             (count_tasks(last_copy) > reply.committed_task_count)
                 .then_some(Restore::FromLocalCheckpoint)
@@ -444,7 +444,7 @@ impl LeaseHolder {
             self.snapshots.finish_catch_up();
         }
         if let Some(restore) = restore_after_fork.filter(|_| is_same_session) {
-            tracing::error!("the index holds batches that the leader lacks; restoring");
+            tracing::warn!("the index holds batches that the leader has not finished; restoring");
             self.state.end_session(restore);
         }
         if is_same_session && reply.must_recompute {

@@ -23,6 +23,8 @@ pub(crate) enum Restore {
     FromLocalCheckpoint,
     /// A checksum has failed. The local checkpoint is used again once its files are intact.
     ByRepair,
+    /// The leader has not finished the local checkpoint's batch. It is used again if the log confirms it.
+    AheadOfLog,
     /// The local checkpoint leads to a wrong state.
     FromSnapshot,
 }

@@ -11,13 +11,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_runtime::Priority;
-use lockstep_types::{Checkpoint, EngineError, IndexFile};
+use lockstep_types::{Checkpoint, EngineError, IndexFile, NodeId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::catch_up::{Backlog, CatchUpTracker};
 use super::chunks::{CALL_TIMEOUT, CONCURRENT_CHUNKS, ChunkReader};
+use super::expendability::is_checkpoint_expendable;
 use super::fallback::{delete_fallback, store_fallback, verify_checkpoint};
 use super::server::{CloseSnapshot, HOLD_TIMEOUT, OpenSnapshot, ReadChunk, SnapshotOffer};
 use crate::consensus::Member;
@@ -38,7 +39,8 @@ pub(crate) enum TransferError {
     #[error("the snapshot transfer lost its source: {0}")]
     Interrupted(String),
     #[error(
-        "a snapshot of {0} bytes does not fit beside the index, which a voter keeps while there is no leader"
+        "a snapshot of {0} bytes does not fit beside the index, which this node keeps until there is \
+         a leader and a majority of its shard has a newer one; free some disk space"
     )]
     InsufficientSpace(u64),
     #[error("cannot copy a peer's list of API keys: {0}")]
@@ -48,11 +50,13 @@ pub(crate) enum TransferError {
 /// What happens to the local state if a download fits only without it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SpacePolicy {
+    /// Only if [`is_checkpoint_expendable`] holds.
     WithdrawState,
     KeepState,
 }
 
 struct Source {
+    id: NodeId,
     member: Member,
     is_leader: bool,
     files: BTreeSet<IndexFile>,
@@ -141,15 +145,10 @@ impl SnapshotClient {
         self.transfer_from_members(SpacePolicy::WithdrawState).await
     }
 
-    /// Like `transfer_snapshot`, but a voter never deletes its checkpoint to make room. If the next
-    /// leader lacks the copied batches, only the voters' own checkpoints can continue its log.
+    /// Like `transfer_snapshot`, but never deletes the checkpoint to make room. If the next leader lacks
+    /// the copied batches, only the checkpoints from before them can continue its log.
     pub async fn transfer_without_leader(&self) -> Result<(), TransferError> {
-        let view = self.context.consensus.get_view();
-        let policy = match view.is_voter(view.node_id) {
-            true => SpacePolicy::KeepState,
-            false => SpacePolicy::WithdrawState,
-        };
-        self.transfer_from_members(policy).await
+        self.transfer_from_members(SpacePolicy::KeepState).await
     }
 
     async fn transfer_from_members(&self, policy: SpacePolicy) -> Result<(), TransferError> {
@@ -165,6 +164,10 @@ impl SnapshotClient {
         let offers = self.open_sources(&open_request).await;
         let (source, target) =
             self.select_target(&offers).ok_or(TransferError::NoSource(min_batch_count))?;
+        let offered_positions = offers.iter().map(|(it, offer)| (it.id, offer.checkpoint.position));
+        let may_withdraw = policy == SpacePolicy::WithdrawState
+            && is_checkpoint_expendable(&self.context, &self.state, offered_positions);
+        let policy = if may_withdraw { policy } else { SpacePolicy::KeepState };
         let sources: Vec<Source> = offers.into_iter().map(|(source, _)| source).collect();
 
         let renew_holds = async {
@@ -175,11 +178,12 @@ impl SnapshotClient {
         };
         let result = tokio::select! {
             biased;
-            result = self.download_and_install(&target, Some(&source), &sources, policy) => result,
+            result = self.download_and_install(&target, Some((&source, policy)), &sources) => result,
             result = renew_holds => result,
         };
         *self.transfer.lock() = None;
-        if result.is_ok() {
+        // A hold keeps old files on the sources' disks, and the lack of space may last.
+        if matches!(result, Ok(()) | Err(TransferError::InsufficientSpace(_))) {
             let request = CloseSnapshot { receiver_name: self.context.name.clone() };
             self.context.call_members(&request, self.context.config.lease_renewal_interval).await;
         }
@@ -192,16 +196,16 @@ impl SnapshotClient {
         &self,
         checkpoint: &Arc<Checkpoint>,
     ) -> Result<(), TransferError> {
-        let peers = self.context.list_shard_peers().into_values();
-        let others = peers.filter(|member| member.name != self.context.name);
-        let sources = Vec::from_iter(others.map(|member| Source {
+        let peers = self.context.list_shard_peers().into_iter();
+        let others = peers.filter(|(_, member)| member.name != self.context.name);
+        let sources = Vec::from_iter(others.map(|(id, member)| Source {
+            id,
             member,
             is_leader: false,
             files: checkpoint.files.iter().copied().collect(),
             has_failed: false.into(),
         }));
-        let result =
-            self.download_and_install(checkpoint, None, &sources, SpacePolicy::WithdrawState).await;
+        let result = self.download_and_install(checkpoint, None, &sources).await;
         *self.transfer.lock() = None;
         result
     }
@@ -220,10 +224,8 @@ impl SnapshotClient {
                     .await
                     .ok()??;
                 let files = offer.checkpoint.files.iter().copied().collect();
-                Some((
-                    Source { member: member.clone(), is_leader, files, has_failed: false.into() },
-                    offer,
-                ))
+                let (id, member, has_failed) = (*id, member.clone(), false.into());
+                Some((Source { id, member, is_leader, files, has_failed }, offer))
             });
         }
         let started_at = Instant::now();
@@ -261,13 +263,13 @@ impl SnapshotClient {
         Some((source.member.clone(), offer.checkpoint.clone()))
     }
 
-    /// `origin` is the member that has offered `target`, or `None` for a local checkpoint.
+    /// `origin` has the member that has offered `target`. It is `None` for a local checkpoint, for
+    /// which nothing is deleted, because no member is known to hold its files.
     async fn download_and_install(
         &self,
         target: &Arc<Checkpoint>,
-        origin: Option<&Member>,
+        origin: Option<(&Member, SpacePolicy)>,
         sources: &[Source],
-        policy: SpacePolicy,
     ) -> Result<(), TransferError> {
         let checkpoint = target.clone();
         let mut missing_files = self
@@ -291,7 +293,9 @@ impl SnapshotClient {
         let completed_bytes = total_bytes - missing_bytes;
         *self.transfer.lock() =
             Some(TransferProgress { total_bytes, completed_bytes, ..Default::default() });
-        self.free_space_for_download(target, missing_bytes, policy).await?;
+        if let Some((_, policy)) = origin {
+            self.free_space_for_download(target, missing_bytes, policy).await?;
+        }
 
         let round = &Round {
             sources,
@@ -307,7 +311,7 @@ impl SnapshotClient {
             .try_collect::<()>()
             .await?;
 
-        if let Some(origin) = origin
+        if let Some((origin, _)) = origin
             && verify_checkpoint(&self.context, target) == DigestCheck::Unfinished
         {
             let keys = self.context.peer_keys.fetch_list(&self.context, &origin.address);

@@ -14,6 +14,6 @@ pub(super) struct TrustedNode {
 }
 
 pub(super) async fn trust_disk(api: &Api, _: &mut Request, _: &Access) -> ApiResult {
-    api.call_node(|node| async move { node.consensus().trust_disk().await }).await?;
+    api.call_node(|node| async move { node.replica().trust_disk().await }).await?;
     respond_ok(&TrustedNode { name: api.node.config().name.clone() })
 }

@@ -9,10 +9,12 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use lockstep_cluster::consensus::FORK_DIRECTORY_PREFIX;
 
+use super::INDEX_DIRECTORY_NAME;
+
 /// Its existence asks the next start to move the node's state into it.
 const PENDING_FORK_NAME: &str = "forked.pending";
-/// The beginnings of the names of a node's state in its data directory.
-const STATE_NAME_PREFIXES: [&str; 4] = ["raft", "tasks", "payloads", "indexes"];
+/// The beginnings of the names of a node's log and payloads in its data directory.
+const STATE_NAME_PREFIXES: [&str; 3] = ["raft", "tasks", "payloads"];
 const VERSION_FILE_NAME: &str = "FORMAT_VERSION";
 
 /// Returns `flag`, else `$RUNTIME_DIRECTORY`, else a private directory in /dev/shm if there is one.
@@ -59,6 +61,8 @@ pub fn restart_after_fork(data_directory: &Path) -> anyhow::Error {
 }
 
 /// If a restart has asked for it, turns the node's state into the data directory `forked-<time>`.
+///
+/// The node also keeps its index. That may predate the lost tasks, and be its shard's only copy.
 pub fn move_forked_state(data_directory: &Path) -> Result<()> {
     let pending = data_directory.join(PENDING_FORK_NAME);
     if !pending.exists() {
@@ -73,11 +77,27 @@ pub fn move_forked_state(data_directory: &Path) -> Result<()> {
             fs::rename(data_directory.join(&name), pending.join(&name))?;
         }
     }
+    link_files(&data_directory.join(INDEX_DIRECTORY_NAME), &pending.join(INDEX_DIRECTORY_NAME))?;
     File::open(&pending)?.sync_all()?;
     let seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
     let path = data_directory.join(format!("{FORK_DIRECTORY_PREFIX}{seconds}"));
     fs::rename(pending, &path)?;
     File::open(data_directory)?.sync_all()?;
-    tracing::error!(path = %path.display(), "moved a forked history aside; rejoining as an empty node");
+    tracing::error!(path = %path.display(), "moved a forked history aside; rejoining with an empty log");
     Ok(())
+}
+
+/// Durably creates hard links to the files of the directory `source`. It continues an interrupted call.
+fn link_files(source: &Path, destination: &Path) -> std::io::Result<()> {
+    for directory in [source, destination] {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    }
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let link = destination.join(entry.file_name());
+        if entry.file_type()?.is_file() && !link.exists() {
+            fs::hard_link(entry.path(), link)?;
+        }
+    }
+    File::open(destination)?.sync_all()
 }

@@ -281,6 +281,51 @@ async fn checkpoint_copied_from_a_lost_voter_is_replaced() -> Result<()> {
     trust_old_image(Source::Voter, Content::Checkpoint, 6).await
 }
 
+#[tokio::test]
+async fn shard_keeps_its_index_through_a_fork_of_another_shard() -> Result<()> {
+    let (mut cluster, members) = crate::shard_reads::start_two_shards().await?;
+    cluster.verify_payload_deletion().await?;
+    // Their checkpoints then predate the lost task.
+    for &node in &members {
+        cluster.terminate_node(node).await?;
+        cluster.add_arguments(node, &["--checkpoint-interval-ms", "3600000"]);
+    }
+    let (restored, lagging, lost) = (0, 1, 2);
+    cluster.terminate_node(restored).await?;
+    let image = cluster.create_image(restored)?;
+    cluster.verify_convergence().await?;
+    cluster.kill_node(lagging);
+    let write_part = async |cluster: &Cluster, id| {
+        let (client, parts) = (cluster.get_client(restored), generate_parts(id..id + 1));
+        let write =
+            async || client.run_task(Method::POST, "/indexes/other/documents", &parts).await;
+        wait_until("the write finishes", write).await
+    };
+    let lost_uid = write_part(&cluster, 100).await?;
+    for &node in &members {
+        wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
+            .await?;
+    }
+    cluster.kill_node(lost);
+    cluster.roll_back_disk(restored, &image)?;
+    clear_runtime_directory(&mut cluster, restored);
+    for node in [restored, lagging] {
+        cluster.start_node(node)?;
+        wait_for_status_field(&cluster, node, "/quorum").await?;
+    }
+    let url = cluster.get_client(restored).url;
+    cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    write_part(&cluster, 101).await?;
+    for &node in &members {
+        wait_for_status_field(&cluster, node, "/forkedHistory").await?;
+    }
+    cluster.wait_until_fresh(&members).await?;
+    let client = cluster.get_client(members[0]);
+    let count_documents = async || client.get_json("/indexes/second/documents").await;
+    assert_eq!(wait_until("the shard answers", count_documents).await?["total"], 300);
+    Ok(())
+}
+
 /// With `is_restarted`, the trusted voter restarts after it has copied the checkpoint.
 async fn trust_image_without_another_checkpoint(is_restarted: bool) -> Result<()> {
     let options = create_options().with_node_count(3).with_arguments(&SHORT_RETENTION);

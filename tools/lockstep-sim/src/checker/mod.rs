@@ -11,8 +11,10 @@
 //! | `tasks` | I2 to I5 and I15: one task history, with correct outcomes and digests |
 //! | `reads` | P5, I3 and I13 to I15: the content and the freshness of searches |
 //! | `storage` | I1 and I6 to I9: what is durable on which disks, and what is deleted |
+//! | `copies` | I8: no node deletes a checkpoint that its shard needs, also after a fork |
 //! | this one | I10 to I12: cluster ids, Raft ids and leaders |
 
+mod copies;
 mod order;
 mod reads;
 mod storage;
@@ -75,6 +77,7 @@ impl Checker {
     }
 
     pub fn check_host(&mut self, host: &Host, hosts: &[Host]) {
+        copies::check_checkpoint_deletion(self, host, hosts);
         if self.is_fork_expected {
             return;
         }

@@ -1,6 +1,6 @@
 //! Injects faults into the model engine, and reads what it has done.
 
-use lockstep_types::Digest;
+use lockstep_types::{AppliedPosition, Digest};
 
 use super::{IndexFault, ModelEngine, ReadFault};
 
@@ -14,6 +14,10 @@ impl ModelEngine {
     /// Returns whether a snapshot was installed since the last call.
     pub fn take_installation_flag(&self) -> bool {
         std::mem::take(&mut self.state.lock().has_installed_snapshot)
+    }
+
+    pub fn take_deleted_checkpoint(&self) -> Option<AppliedPosition> {
+        self.state.lock().deleted_checkpoint.take()
     }
 
     pub fn inject_divergence(&self, wrong_content: Digest) {

@@ -68,6 +68,8 @@ struct EngineState {
     live_checkpoints: Vec<Weak<Checkpoint>>,
     transfer_target: Vec<IndexFile>,
     has_installed_snapshot: bool,
+    /// The intact checkpoint that `withdraw_state` has deleted, until the checker has seen it.
+    deleted_checkpoint: Option<AppliedPosition>,
     /// Runs once, when a checkpoint is installed and the replica has yet to learn of it.
     installation_hook: Option<Box<dyn FnOnce() + Send>>,
     /// Replaces the content of the next record, as a memory error would.
@@ -442,7 +444,9 @@ impl IndexEngine for ModelEngine {
     }
 
     fn withdraw_state(&self) -> Result<(), EngineError> {
+        let position = find_durable_checkpoint(&self.disk.lock_image());
         self.disk.remove_file_if_present(Path::new(MANIFEST_PATH))?;
+        self.state.lock().deleted_checkpoint = position;
         self.disk.sync_directory(Path::new(INDEX_DIRECTORY))?;
         self.unload_state();
         self.state.lock().live_checkpoints.clear();

@@ -111,6 +111,14 @@ impl DiskImage {
         *self = image;
     }
 
+    /// Durably removes every file that is not under `kept_directory`.
+    #[cfg(test)]
+    pub fn retain_directory(&mut self, kept_directory: &str) {
+        self.names.retain(|path, _| path.starts_with(kept_directory));
+        self.durable_names.clone_from(&self.names);
+        self.unsynced_name_changes.clear();
+    }
+
     /// Flips a bit of a nonzero byte, since most of a database file is unused, in a file under
     /// `directory`. Returns the file's path.
     pub fn flip_bit(&mut self, directory: &str, random: &SeededRandom) -> Option<String> {

@@ -64,6 +64,8 @@ enum Fault {
     TransferLeadership,
     /// Stops most or all members of a shard.
     ShardOutage,
+    /// Leaves most or all members of a shard less space than a snapshot may need.
+    FullShardDisks,
     AddShardMember,
     /// Stops a host for good. It counts as damage until the cluster has removed it.
     LostHost,
@@ -71,7 +73,10 @@ enum Fault {
 
 impl Fault {
     fn is_for_every_run(self) -> bool {
-        !matches!(self, Self::ShardOutage | Self::AddShardMember | Self::LostHost)
+        !matches!(
+            self,
+            Self::ShardOutage | Self::FullShardDisks | Self::AddShardMember | Self::LostHost
+        )
     }
 }
 
@@ -107,7 +112,8 @@ impl FaultInjector {
 
     pub fn with_shards(random: &SeededRandom) -> Self {
         let mut injector = Self { has_shards: true, ..Self::new(random) };
-        let faults = [Fault::ShardOutage, Fault::ShardOutage, Fault::AddShardMember];
+        let faults =
+            [Fault::ShardOutage, Fault::ShardOutage, Fault::FullShardDisks, Fault::AddShardMember];
         injector.enabled_faults.extend(faults.into_iter().filter(|_| random.sample_bool(0.5)));
         injector.next_fault_at = random.sample_millis(0..8000);
         injector
@@ -338,6 +344,14 @@ impl FaultInjector {
                     );
                 }
             }
+            Fault::FullShardDisks => {
+                let indexes =
+                    simulation.list_shard_hosts(random.choose_item(&simulation.list_shards()));
+                for index in indexes.into_iter().filter(|_| random.sample_bool(0.7)) {
+                    let available_bytes = random.sample_range(0..1000);
+                    simulation.hosts[index].disk.set_available_bytes(Some(available_bytes));
+                }
+            }
             Fault::RemoveMember => {
                 let voters = simulation.checker.lock().list_voter_hosts();
                 let is_remaining =
@@ -479,6 +493,9 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
             *process.executor.max_job_millis.lock() = NORMAL_JOB_MILLIS;
         }
         (Fault::FullDisk, _) => host.disk.set_available_bytes(None),
+        (Fault::FullShardDisks, _) => {
+            simulation.hosts.iter().for_each(|host| host.disk.set_available_bytes(None));
+        }
         (Fault::FailingDisk, _) => host.disk.set_error_source(None),
         (Fault::FailingDisksOnAllHosts, _) => {
             for host in &simulation.hosts {

@@ -27,7 +27,7 @@ impl Simulation {
         self.wait_until(|it| it.get_status(index).last_applied_task_uid >= Some(task_uid));
     }
 
-    fn wait_for_fork_report(&mut self, index: usize) {
+    pub(super) fn wait_for_fork_report(&mut self, index: usize) {
         self.wait_until(|simulation| {
             simulation.hosts[index].get_node().is_some()
                 && simulation.get_status(index).forked_history.is_some()
@@ -42,8 +42,8 @@ impl Simulation {
         slots.map(|slot| u64::from_le_bytes(*slot.first_chunk().unwrap())).max().unwrap_or(0)
     }
 
-    fn request_trust(&mut self, index: usize) -> Result<(), ApiError> {
-        self.call_node(index, async |node| node.consensus().trust_disk().await).map(drop)
+    pub(super) fn request_trust(&mut self, index: usize) -> Result<(), ApiError> {
+        self.call_node(index, async |node| node.replica().trust_disk().await).map(drop)
     }
 }
 

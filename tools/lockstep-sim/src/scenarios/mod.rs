@@ -36,6 +36,7 @@ mod queue_refusals;
 mod random_order;
 mod repair;
 mod replica;
+mod shard_copies;
 mod shard_decisions;
 mod shard_layout;
 mod shard_reads;
