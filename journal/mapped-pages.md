@@ -32,10 +32,10 @@ Only the chosen ones were built.
 The call takes 0.38 µs on an 8-core virtual machine, and a search makes two. All threads share one lock
 in the kernel, which allows 2.4 million calls a second together.
 
-An event only makes a file suspect. Searches are forwarded until the scrub has hashed that file, so a
-`touch` costs one verification and withdraws nothing. The watch is on the directory, so it misses a
-write through a hard link elsewhere, and sees a write through another process's shared map when that
-file is closed.
+At first an event only made a file suspect, until the scrub had hashed it, and the watch was on the
+directory. Now each file has a watch, and an event makes the node load its index again
+([bugs/foreign-write-outlives-verification.md](bugs/foreign-write-outlives-verification.md)). A write
+through another process's shared map is seen when that file is closed.
 
 The first version failed the scrub on any damaged file that had an event, and so restored the whole
 index where it used to rebuild one overlay.

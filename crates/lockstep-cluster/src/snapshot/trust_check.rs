@@ -23,7 +23,7 @@ struct DescribeCheckpoints;
 #[derive(Serialize, Deserialize)]
 struct CheckpointDescription {
     last_log_index: Option<u64>,
-    /// The committed and the fallback checkpoint, each with the log index that started its batch.
+    /// The next and the fallback checkpoint, each with the log index that started its batch.
     checkpoints: Vec<(AppliedPosition, u64)>,
 }
 
@@ -61,12 +61,15 @@ impl TrustCheck {
         let ReplicaContext { consensus, engine, .. } = &*self.context;
         let is_loading =
             self.state.get_progress().pending_restore == Some(Restore::FromLocalCheckpoint);
-        let stored = [engine.get_committed_checkpoint(), engine.get_fallback_checkpoint()];
+        let committed = engine.get_committed_checkpoint().map(|checkpoint| checkpoint.position);
+        let fallback = engine.get_fallback_checkpoint().map(|checkpoint| checkpoint.position);
         let last_log_index = consensus.get_log_status().last_index;
         let checkpoints = consensus.read_state(|state| {
-            // A checkpoint that is still loading may have any finished batch.
-            let upper_bound = state.last_finished_position().filter(|_| is_loading);
-            let positions = stored.iter().flatten().map(|it| it.position).chain(upper_bound);
+            // The node checkpoints each finished batch also without a leader, possibly during the request.
+            let finished = state.last_finished_position();
+            let newest = committed.into_iter().chain(finished).max_by_key(|it| it.batch_uid);
+            let newest = newest.filter(|_| committed.is_some() || is_loading);
+            let positions = newest.into_iter().chain(fallback);
             positions
                 .map(|it| (it, find_start_index(state, it, last_log_index.unwrap_or(0))))
                 .collect()
@@ -112,7 +115,8 @@ impl TrustCheck {
         let message = format!(
             "The disk of `{}` was not trusted: the indexes of shard {shard} on {} hold tasks that \
              no running voter has, so the cluster would lose that whole shard. Start the other \
-             voters and the other members of that shard, or restore a backup.",
+             voters and the other members of that shard, or restore a backup. To give the shard \
+             up, stop its members first.",
             self.context.name,
             join_member_names(&view, &ahead_ids)
         );

@@ -303,6 +303,7 @@ async fn shard_keeps_its_index_through_a_fork_of_another_shard() -> Result<()> {
     };
     let lost_uid = write_part(&cluster, 100).await?;
     for &node in &members {
+        cluster.get_client(node).wait_for_task(lost_uid).await?;
         wait_for_status_number(&cluster, node, "/lastAppliedTaskUid", |uid| uid >= lost_uid)
             .await?;
     }
@@ -314,8 +315,13 @@ async fn shard_keeps_its_index_through_a_fork_of_another_shard() -> Result<()> {
         wait_for_status_field(&cluster, node, "/quorum").await?;
     }
     let url = cluster.get_client(restored).url;
-    cluster.run_command(&["cluster", "trust-disk", "--url", &url]).await?;
+    let trust_disk = ["cluster", "trust-disk", "--url", &url];
+    let error = cluster.run_command(&trust_disk).await.unwrap_err();
+    assert!(error.to_string().contains("would lose that whole shard"), "{error}");
+    cluster.kill_nodes(&members);
+    cluster.run_command(&trust_disk).await?;
     write_part(&cluster, 101).await?;
+    members.iter().try_for_each(|&node| cluster.start_node(node))?;
     for &node in &members {
         wait_for_status_field(&cluster, node, "/forkedHistory").await?;
     }

@@ -133,7 +133,11 @@ fn minority_with_a_full_disk_replaces_its_checkpoint() {
 fn shard_continues_from_checkpoints_that_predate_a_fork() {
     run_cluster(VOTERS.len(), |simulation, _, _| {
         simulation.lose_write(false);
+        // A running member would checkpoint the lost task.
+        assert!(simulation.request_trust(0).is_err());
+        simulation.stop_hosts(&MEMBERS);
         simulation.request_trust(0).unwrap();
+        simulation.start_hosts(&MEMBERS);
         MEMBERS.into_iter().for_each(|index| simulation.wait_for_fork_report(index));
         simulation.restart_members_without_logs();
         simulation.assert_shard_takes_writes();
