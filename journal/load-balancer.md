@@ -44,3 +44,26 @@ is safe to repeat.
 Chosen: the load balancer asks for the status 412, which it does not retry, and changes it back. A node of 0.3.0
 ignores the header. A read with a long wait also had a server timeout of one hour, so a paused node held it
 that long. It is now retried after 65 s, which exceeds the longest wait.
+
+## A second pass through the frontend
+
+HAProxy chooses a backend once for each request, and sends an error reply only for the first request
+of a connection. Passing a request to the same frontend again, through a local socket, lifts both
+limits. Doing so for every search would cost as much as the last row below. So only writes and
+compressed reads always take it, and other reads reach it as the backup server of the lease holders.
+
+The sockets are in the abstract namespace, which needs no directory, and are named after the
+configuration's path, so that two instances can share a host. A server address of `0.0.0.0` would need
+no socket, but breaks once the frontend has TLS.
+
+HAProxy's CPU time for each request, with `wrk` on 16 connections for 3 s, old and new alternately, on
+a machine with a load average of 60 to 150:
+
+| Request | Runs | Old, µs | New, µs |
+| --- | --- | --- | --- |
+| Search | 6 | 40-53, median 48 | 41-51, median 48 |
+| Write | 3 | 154-200 | 290-295 |
+| Search while no node holds a lease | 3 | 48-50 | 77-90 |
+
+A first version evaluated every routing rule for a search, and cost 3-8 µs more than the old file.
+The median latency of those writes, which all changed one document, rose from 18-23 ms to 20-24 ms.

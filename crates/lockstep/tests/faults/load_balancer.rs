@@ -1,12 +1,15 @@
 //! `deploy/haproxy.cfg` with a real HAProxy, which must be installed.
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use lockstep_verify::{Client, Cluster, Method, WorkloadOptions, reserve_address, wait_until};
+use lockstep_verify::{
+    Client, Cluster, Method, Response, WorkloadOptions, reserve_address, wait_until,
+};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
@@ -164,7 +167,6 @@ async fn a_failed_connection_repeats_a_large_search_and_gives_a_write_500() -> R
     let (request_count, directory) = (Arc::new(AtomicUsize::new(0)), tempfile::tempdir()?);
     tokio::spawn(serve_as_failing_node(listener, request_count.clone()));
     let (_haproxy, proxy) = start_haproxy_for_urls(urls, directory.path()).await?;
-    // HAProxy closes a reused connection instead of answering with an error.
     let send_on_new_connection = async |method, path, body| {
         Client::new(&proxy.name, &proxy.url, None)?.send_json(method, path, &body).await
     };
@@ -172,6 +174,14 @@ async fn a_failed_connection_repeats_a_large_search_and_gives_a_write_500() -> R
     let response = send_on_new_connection(Method::PUT, DOCUMENTS_PATH, json!({"id": 1})).await?;
     assert_eq!((response.status, response.get_error_code()), (500, "write_outcome_unknown"));
     assert_eq!(request_count.swap(0, Ordering::Relaxed), 1);
+
+    // Each write follows another request on its connection.
+    for _ in 0..3 {
+        proxy.get_json("/health").await?;
+        let response = proxy.send_json(Method::PUT, DOCUMENTS_PATH, &json!({"id": 1})).await?;
+        assert_eq!((response.status, response.get_error_code()), (500, "write_outcome_unknown"));
+        assert_eq!(request_count.swap(0, Ordering::Relaxed), 1);
+    }
 
     let search = json!({"filter": format!("shop = {}", "1".repeat(60_000))});
     let response = send_on_new_connection(Method::POST, "/indexes/parts/search", search).await?;
@@ -192,5 +202,69 @@ async fn a_search_waits_for_its_min_task_only_once() -> Result<()> {
     let response = proxy.send_json(Method::POST, "/indexes/parts/search", &search).await?;
     assert_eq!((response.status, response.get_error_code()), (503, "min_task_not_applied"));
     assert!(start_time.elapsed() < 2 * TIMEOUT, "waited {:?}", start_time.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_compressed_search_waits_beyond_the_timeout_of_short_reads() -> Result<()> {
+    let cluster = Cluster::start(create_options()).await?;
+    let (_haproxy, proxy) = start_haproxy(&cluster).await?;
+    let uid = proxy.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
+    let search = json!({"q": "a".repeat(100), "minTaskUid": uid + 1, "minTaskTimeoutMs": 6000});
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+    encoder.write_all(search.to_string().as_bytes())?;
+    let request = proxy
+        .build_request(Method::POST, "/indexes/parts/search")
+        .header("Content-Type", "application/json")
+        .header("Content-Encoding", "gzip")
+        .body(encoder.finish()?);
+    let response = Response::receive(request).await?;
+    assert_eq!((response.status, response.get_error_code()), (503, "min_task_not_applied"));
+    Ok(())
+}
+
+/// Holds a lease until the first search with `Lockstep-Read: fresh`, and never answers such a
+/// search. Any other read of an index with that header gets 503.
+async fn serve_as_node_that_loses_its_lease(listener: tokio::net::TcpListener) {
+    let has_lease = Arc::new(AtomicBool::new(true));
+    while let Ok((mut stream, _)) = listener.accept().await {
+        let has_lease = has_lease.clone();
+        tokio::spawn(async move {
+            let mut bytes = Vec::new();
+            while !bytes.ends_with(b"\r\n\r\n") && stream.read_buf(&mut bytes).await? > 0 {}
+            let request = String::from_utf8_lossy(&bytes).to_lowercase();
+            let is_fresh_read =
+                request.contains("lockstep-read: fresh") && request.contains("/indexes");
+            if is_fresh_read && request.contains("/search") {
+                has_lease.store(false, Ordering::Relaxed);
+                return stream.read_to_end(&mut bytes).await.map(drop);
+            }
+            let fails_check =
+                request.contains("/health/fresh") && !has_lease.load(Ordering::Relaxed);
+            let status = if is_fresh_read || fails_check { 503 } else { 200 };
+            let headers = "content-length: 2\r\nconnection: close";
+            stream
+                .write_all(format!("HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{{}}").as_bytes())
+                .await
+        });
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_search_that_outlasts_every_lease_is_answered() -> Result<()> {
+    for header in [("Accept", "*/*"), ("Content-Encoding", "gzip"), ("Lockstep-Read", "local")] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        let urls = std::iter::repeat_n(format!("http://{}", listener.local_addr()?), 5);
+        let directory = tempfile::tempdir()?;
+        tokio::spawn(serve_as_node_that_loses_its_lease(listener));
+        let (_haproxy, proxy) = start_haproxy_for_urls(urls, directory.path()).await?;
+        let send_read = |path, (name, value): (&str, &str)| {
+            Response::receive(proxy.build_request(Method::GET, path).header(name, value))
+        };
+        assert_eq!(send_read("/indexes/parts/search", header).await?.status, 200, "{header:?}");
+        assert_eq!(send_read(DOCUMENTS_PATH, ("Lockstep-Read", "fresh")).await?.status, 503);
+    }
     Ok(())
 }
