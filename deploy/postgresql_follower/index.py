@@ -1,0 +1,157 @@
+"""Writes rows to the index, with versions that increase in the order in which they were read.
+
+A version derives from the uid of the process's last task before the read. Task uids never decrease,
+whereas an LSN does after a failover or restore, and a clock can at any time.
+"""
+
+import json
+import re
+import uuid
+from collections.abc import Iterable
+from urllib.parse import quote, urlencode
+
+from . import FollowerError, log_message
+from .client import Client, RefusedError
+
+# No column can have the name of a system column.
+VERSION_ATTRIBUTE = "xmin"
+# Exceeds every LSN, which release 0.4.0 sent as the version.
+MIN_VERSION = 10**20
+MAX_REQUEST_BYTES = 8 << 20
+MAX_ID_BYTES = 511
+INVALID_ID_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f#?%]|(^|[/\\])\.\.?($|[/\\])")
+PLAIN_ID_PATTERN = re.compile(rb'(-?\d{1,510})|"([\w-]{1,511})"')
+METADATA_PATTERN = re.compile(r"follow-postgresql (\d+) (\w*)")
+WRITE_TASK_TYPES = "documentAdditionOrUpdate,documentDeletion,indexDeletion,indexSwap"
+ROW_ERROR_CODES = {
+    "document_fields_limit_reached",
+    "invalid_document_id",
+    "malformed_payload",
+    "payload_too_large",
+}
+
+
+def parse_id(key_json: bytes) -> str | None:
+    """Returns the document id of a key, or None if no document can have that key."""
+    if match := PLAIN_ID_PATTERN.fullmatch(key_json):
+        return (match[1] or match[2]).decode()
+    if not key_json.startswith(b'"'):
+        return None
+    text: str = json.loads(key_json)
+    is_valid = 0 < len(text.encode()) <= MAX_ID_BYTES and not INVALID_ID_PATTERN.search(text)
+    return text if is_valid else None
+
+
+class Index:
+    def __init__(self, client: Client, uid: str, key_column: str) -> None:
+        self.client, self.uid, self.key_column = client, uid, key_column
+        self.path = f"/indexes/{quote(uid, safe='')}"
+        body = json.dumps(VERSION_ATTRIBUTE).encode()
+        task = client.run_task("PUT", f"{self.path}/settings/version-attribute", body)
+        self.last_task_uid: int = task["uid"]
+
+    def get_version(self) -> int:
+        """Returns the version for the next read. One less still exceeds that of every write."""
+        return MIN_VERSION + 2 * self.last_task_uid + 1
+
+    def fetch_fingerprint(self) -> str:
+        """Returns the `fingerprint` of the newest write, or "" if another client has sent it."""
+        query = {"indexUids": self.uid, "statuses": "succeeded", "types": WRITE_TASK_TYPES}
+        tasks = self.client.send_request("GET", f"/tasks?{urlencode(query)}")["results"]
+        matches = [METADATA_PATTERN.fullmatch(task.get("customMetadata") or "") for task in tasks]
+        if not matches or not matches[0]:
+            return ""
+        # The last task can be a late request of an earlier process.
+        return max((int(match[1]), match[2]) for match in matches if match)[1]
+
+    def run_write(
+        self, route: str, body: bytes, version: int, fingerprint: str, **query: str
+    ) -> None:
+        query["version"] = str(version)
+        query["customMetadata"] = f"follow-postgresql {self.get_version()} {fingerprint}"
+        task = self.client.run_task("POST", f"{self.path}/{route}?{urlencode(query)}", body)
+        self.last_task_uid = task["uid"]
+        if "deleteMissing" not in query and task["details"].get("outdatedDocuments"):
+            raise FollowerError(
+                f"task {task['uid']} skipped documents as outdated: another client has written a "
+                f"version above {version}. Stop that client, and delete the index {self.uid}"
+            )
+
+    def write_documents(
+        self, documents: list[tuple[str, bytes]], version: int, fingerprint: str
+    ) -> list[str]:
+        """Writes (id, JSON) pairs, and returns the ids of those that Lockstep refuses."""
+        if not documents:
+            return []
+        body = b"[" + b",".join(document for _, document in documents) + b"]"
+        try:
+            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
+            return []
+        except RefusedError as error:
+            if error.code not in ROW_ERROR_CODES:
+                raise
+            if len(documents) == 1:
+                log_message(f"skipped the row with the key {documents[0][0]!r}: {error}")
+                return [documents[0][0]]
+        middle = len(documents) // 2
+        halves = documents[:middle], documents[middle:]
+        return [id_ for half in halves for id_ in self.write_documents(half, version, fingerprint)]
+
+    def write_rows(self, rows: Iterable[list[bytes | None]], version: int, fingerprint: str) -> int:
+        """Writes the result of `Table.read_rows`, and deletes the ids that have no storable row.
+
+        `fingerprint` is that of the table if the index needs no reload, and otherwise "".
+        Returns the size of the rows in bytes.
+        """
+        changed_ids: set[str] = set()
+        stored_ids: set[str] = set()
+        documents: list[tuple[str, bytes]] = []
+        byte_count = total_byte_count = 0
+        for key_json, document in rows:
+            total_byte_count += len(document or b"")
+            id_ = parse_id(key_json) if key_json else None
+            if id_ is None:
+                if document or not key_json:
+                    key = (key_json or b"null")[: 2 * MAX_ID_BYTES].decode(errors="replace")
+                    log_message(f"skipped the row with the key {key}, which is no document id")
+            elif not document:
+                changed_ids.add(id_)
+            elif id_ in stored_ids:
+                log_message(f"skipped a second row with the key {id_!r}")
+            else:
+                if byte_count + len(document) > MAX_REQUEST_BYTES:
+                    stored_ids -= set(self.write_documents(documents, version, fingerprint))
+                    documents, byte_count = [], 0
+                stored_ids.add(id_)
+                documents.append((id_, document))
+                byte_count += len(document) + 1
+        stored_ids -= set(self.write_documents(documents, version, fingerprint))
+        self.delete_documents(sorted(changed_ids - stored_ids), version, fingerprint)
+        return total_byte_count
+
+    def delete_documents(self, ids: list[str], version: int, fingerprint: str) -> None:
+        if not ids:
+            return
+        try:
+            self.run_write("documents/delete-batch", json.dumps(ids).encode(), version, fingerprint)
+        except RefusedError as error:
+            if error.code != "payload_too_large" or len(ids) == 1:
+                raise
+            self.delete_documents(ids[: len(ids) // 2], version, fingerprint)
+            self.delete_documents(ids[len(ids) // 2 :], version, fingerprint)
+
+    def delete_older_documents(self, version: int, fingerprint: str) -> None:
+        """Deletes the documents that have no write above `version`, through a full feed.
+
+        A full feed needs a row. Its only one has an unused id, which `skipCreation` leaves out.
+        """
+        self.run_write(
+            "documents",
+            json.dumps([{self.key_column: str(uuid.uuid4())}]).encode(),
+            version,
+            fingerprint,
+            primaryKey=self.key_column,
+            deleteMissing="true",
+            maxDeletedFraction="1",
+            skipCreation="true",
+        )

@@ -1,0 +1,78 @@
+# The PostgreSQL follower reads rows from the table
+
+## Problem
+
+The first follower built documents from the values in the replication stream, and used each commit's
+LSN as the version. Independent model testers broke it in eleven ways with ordinary SQL and restarts
+(`bugs/follower-*.md`). Most had one cause: a message describes a row at a past moment, in a past
+layout and with past types, and PostgreSQL may send it again.
+
+## Where a document comes from
+
+| Option | Result |
+| --- | --- |
+| The stream's values, netted for each transaction | Needs a buffer for the largest transaction, a count for each key that a deferrable constraint duplicates, a stored position against replays, and a converter for dropped types. Not built |
+| The stream's keys, and the table's current rows (chosen) | A replay, an exchange of keys and an old layout cannot matter. The load and the stream share one path, so they agree and can alternate. Costs one index lookup for each changed row |
+
+Reading the table has three races of its own:
+
+- The stream sends a commit before other sessions see it, for as long as it waits for a synchronous
+  standby. A read therefore checks that its snapshot includes the batch's xids. If the follower were
+  that standby, the two would wait for each other, so that setting is refused.
+- A read sees an asynchronous commit that a crash would take back, and the stream would never correct
+  it. The follower waits until the WAL is flushed to the insert position of its snapshot.
+- A table that was rewritten after a snapshot looks empty in it. A result is used only if the table's
+  definition is the same after the read.
+
+## Versions
+
+| Option | Result |
+| --- | --- |
+| The commit's LSN | Two reads can have one LSN and different rows. A failover lowers it |
+| Timeline and LSN | `pg_upgrade` and a restore from a dump lower it |
+| A clock | Can step back, which would lose writes |
+| The uid of the process's last task (chosen) | Increases with the index's own history, also across a recovery. An advisory lock orders the reads of two processes |
+
+The version attribute is `xmin`, which no column can be named. With `lsn`, a column of that name
+blocked the follower.
+
+## Reloads
+
+The manual's key can neither read documents nor swap indexes, so a reload works in the live index. It
+writes every row, and then sends a full feed without rows at a version just below the reload's first.
+That deletes exactly the documents that the reload has not written.
+
+A hash of the catalog rows that define the table decides when one is due. It errs toward reloading:
+`VACUUM FULL`, a new empty partition and a new enum value cause one too, and a truncated partition
+reloads the whole table, because the stream does not name its keys.
+
+| Where the hash survives a restart | Result |
+| --- | --- |
+| A file | Needs a writable volume, and is wrong after a move to another host and back |
+| The name of a second slot | Halves the followers that `max_replication_slots` allows |
+| Nowhere: compare catalog `xmin` with the slot's `catalog_xmin` | Misses a dropped partition, which leaves no row |
+| `customMetadata` of each task (chosen) | Also reveals a deleted index and other writers. A pruned history costs one needless reload |
+
+## Confirming
+
+psycopg2 confirms the server's position by itself when a keepalive arrives. `wal_sender_timeout = 0`
+would remove the dangerous keepalives, but a dead follower would then hold its slot until TCP gives up.
+Peeking at the slot in SQL decodes from `restart_lsn` on every call. The follower instead calls libpq's
+COPY functions on psycopg2's connection, and sends its own status twice a second.
+
+## Cost
+
+Three nodes and PostgreSQL 15 on four cores of a machine with a load average of 120, with rows of three
+short columns. The old and new scripts ran alternately, three times each:
+
+| | From the stream | From the table |
+| --- | --- | --- |
+| First load of 300,000 rows | 2.9-4.6 s | 5.2-6.6 s |
+| One transaction of 100,000 updates | 1.9-2.2 s | 3.3-3.7 s |
+| From a commit to a fresh read, median of 60 | 9-14 ms | 22-25 ms |
+
+A first version parsed binary COPY, and loaded in 7.4-9.0 s: Python reads a line faster than four
+lengths and values. Without an index on the key, each batch scans the table.
+
+A search can still see part of a transaction. One task cannot both write rows and delete ids, and a
+request is bounded while a transaction is not.
