@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{Condition, Filter};
+use super::{Condition, Expression, Filter};
 use crate::Settings;
 
 /// Returns the written literals of an equality or an `IN` list on `list`.
@@ -22,5 +22,22 @@ impl Filter {
         Cow::Owned(self.map_conditions(&|condition| {
             list_written_ids(condition).map_or_else(|| condition.clone(), Condition::Spellings)
         }))
+    }
+
+    /// Returns the ids to which the filter confines `list`, if an equality or an `IN` list does.
+    pub(crate) fn find_required_list_ids(&self) -> Option<Vec<String>> {
+        find_required_ids(&self.0)
+    }
+}
+
+fn find_required_ids(expression: &Expression) -> Option<Vec<String>> {
+    match expression {
+        Expression::Condition { condition, .. } => list_written_ids(condition),
+        Expression::And(operands) => operands.iter().find_map(|it| find_required_ids(it)),
+        Expression::Or(operands) => {
+            let ids: Option<Vec<_>> = operands.iter().map(|it| find_required_ids(it)).collect();
+            Some(ids?.concat())
+        }
+        _ => None,
     }
 }

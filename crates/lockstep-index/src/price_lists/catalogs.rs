@@ -42,26 +42,3 @@ impl Version {
         }
     }
 }
-
-impl TaskRules {
-    /// In a price index, `price` and `factor` are number columns, a written row must apply as it is
-    /// written, and a filtered feed changes no row of another list.
-    pub fn checks_price_cells(self) -> bool {
-        self.engine_version >= 5
-    }
-
-    /// An equality on `list` in a price index compares the written ids.
-    pub fn compares_list_ids_exactly(self) -> bool {
-        self.engine_version >= 5
-    }
-
-    /// A patch of `priceListFormat` keeps the fields that it omits.
-    pub fn merges_price_list_format(self) -> bool {
-        self.engine_version >= 5
-    }
-
-    /// A uid whose index loses `priceListIndex` enters `Version::former_catalog_uids`.
-    pub fn records_former_catalogs(self) -> bool {
-        self.engine_version >= 5
-    }
-}

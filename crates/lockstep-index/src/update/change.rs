@@ -17,6 +17,7 @@ use serde_json::Value;
 use super::indexes::create_primary_key_conflict;
 use super::key_case::{check_header_case, check_update_case};
 use super::keyed_payload::{IdList, KeyedPayload};
+use super::price_uploads::{FeedLists, check_upload, find_checked_format};
 use super::summary::{ChangeSummary, check_deleted_fraction, check_field_count};
 use crate::filter::Filter;
 use crate::migration::TaskRules;
@@ -37,6 +38,9 @@ pub(super) struct Upload {
     pub skip_creation: bool,
     requested_primary_key: Option<String>,
     full_feed: Option<FullFeed>,
+    /// The format against which the rows were read and checked.
+    price_list_format: Option<PriceListFormat>,
+    pub feed_lists: Option<FeedLists>,
 }
 
 pub(super) enum Rows {
@@ -75,8 +79,13 @@ impl DocumentChange {
                 full_feed,
                 ..
             } => {
-                let documents =
-                    DocumentPayload::split_with_rules(*format, payload.bytes.clone(), csv_rules)?;
+                let price_list_format = find_checked_format(index, rules);
+                let documents = DocumentPayload::split_with_number_columns(
+                    *format,
+                    payload.bytes.clone(),
+                    csv_rules,
+                    price_list_format.map_or(&[], |_| &PriceListFormat::AMOUNT_ATTRIBUTES),
+                )?;
                 let key = select_primary_key(index, primary_key.as_deref(), &documents)?
                     .unwrap_or_default();
                 let partition = (index.get_partition()).filter(|_| {
@@ -84,6 +93,7 @@ impl DocumentChange {
                 });
                 let keyed =
                     KeyedPayload::new(documents, key, versions.attribute.as_deref(), partition)?;
+                price_list_format.map_or(Ok(()), |it| check_upload(&keyed, *method, it))?;
                 row_versions = keyed.versions;
                 let upload = Upload {
                     payload: keyed,
@@ -91,6 +101,8 @@ impl DocumentChange {
                     skip_creation: *skip_creation,
                     requested_primary_key: primary_key.clone(),
                     full_feed: full_feed.clone(),
+                    price_list_format: price_list_format.cloned(),
+                    feed_lists: price_list_format.and_then(|_| FeedLists::new(full_feed.as_ref())),
                 };
                 let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
                 (Rows::Documents(Box::new(upload)), filter.map(Value::from))
@@ -126,6 +138,9 @@ impl DocumentChange {
     pub(super) fn is_parsed_for(&self, index: &IndexView) -> bool {
         self.versions.attribute == index.settings().version_attribute
             && self.partition.as_ref().map(|(partition, _)| partition) == index.get_partition()
+            && self.get_upload().is_none_or(|upload| {
+                upload.price_list_format.as_ref() == find_checked_format(index, self.rules)
+            })
             && self.get_upload().is_none_or(|Upload { payload, requested_primary_key, .. }| {
                 let (requested, key) = (requested_primary_key.as_deref(), &payload.primary_key);
                 select_primary_key(index, requested, &payload.documents)
@@ -268,7 +283,8 @@ impl Upload {
 }
 
 /// Whether a partition of `index` need not parse the documents of the others. It must for the checks
-/// of all versions, and of the ids under an inferred `primary_key`. Only JSON shows an id unparsed.
+/// of all versions and price rows, and of the ids under an inferred `primary_key`. Only JSON shows an
+/// id unparsed.
 fn may_skip_foreign_rows(
     index: &IndexView,
     format: DocumentFormat,
@@ -277,6 +293,7 @@ fn may_skip_foreign_rows(
 ) -> bool {
     matches!(format, DocumentFormat::Json | DocumentFormat::Ndjson)
         && index.settings().version_attribute.is_none()
+        && index.settings().price_list_format.is_none()
         && (index.primary_key().or(requested_key).is_some() || !requires_distinct_ids(primary_key))
 }
 

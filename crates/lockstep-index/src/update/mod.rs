@@ -13,6 +13,7 @@ mod keyed_payload;
 mod late_selection;
 mod preparation;
 mod price_rows;
+mod price_uploads;
 mod rebase;
 mod reindex;
 mod resolution;

@@ -18,6 +18,7 @@ mod logged_deletions;
 mod model;
 mod operations;
 mod page_errors;
+mod price_rows;
 mod recovery;
 mod refusals;
 mod replay_model;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use lockstep_bench::workload::Random;
 use lockstep_verify::Method;
 use rust_xlsxwriter::{Format, Workbook};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::import::Shop;
 use crate::support::*;
@@ -36,6 +36,13 @@ async fn search_cents(shop: &Shop, list: &str) -> Result<Vec<f64>> {
     let path = format!("/indexes/catalog/search?priceLists={list}");
     let prices = collect_field(&shop.client.get_json(&path).await?["hits"], "price");
     Ok(prices.iter().map(|price| (price.as_f64().unwrap() * 1e6).round() / 1e4).collect())
+}
+
+/// Returns the error of the task, or `null`.
+async fn upload_csv(shop: &Shop, query: &str, csv: &str) -> Result<Value> {
+    let path = format!("/indexes/prices/documents?{query}");
+    let task = post_bytes(&shop.client, &path, "text/csv", csv.to_owned()).await?.into_success()?;
+    Ok(shop.client.wait_for_task(task["taskUid"].as_u64().unwrap()).await?["error"].take())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -221,6 +228,83 @@ async fn a_generated_contract_gives_its_exact_prices_or_changes_nothing() -> Res
         }
     }
     assert!((20..100).contains(&refusal_count), "refusal_count is {refusal_count}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_reads_amounts_by_their_column() -> Result<()> {
+    let shop = start_shop().await?;
+    for name in ["price", "price:string"] {
+        let csv = format!("id;list;documentId;{name}\n1;a;BR-2001;1.049\n2;a;W 712/52;34,90\n");
+        assert_eq!(upload_csv(&shop, "", &csv).await?, Value::Null);
+        assert_eq!(search_cents(&shop, "a").await?[..2], [104_900.0, 3490.0]);
+    }
+    let rows = json!([
+        {"id": 1, "list": "a", "documentId": "BR-2001", "price": "1.050"},
+        {"id": 2, "list": "a", "documentId": "W 712/52", "price": "34,90"},
+    ]);
+    let task_uid =
+        shop.client.submit_task(Method::POST, "/indexes/prices/documents", &rows).await?;
+    let error = shop.client.wait_for_task(task_uid).await?["error"].take();
+    assert!(error["message"].as_str().unwrap().contains("can mean 1.050 or 1050"), "{error}");
+    shop.store_documents("prices", json!([rows[0]])).await?;
+    assert_eq!(search_cents(&shop, "a").await?[0], 105.0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_uploaded_row_that_cannot_apply_fails_its_task() -> Result<()> {
+    let shop = start_shop().await?;
+    // With whether `csvMode=strict` reads the file literally.
+    for (csv, expected_cause, is_literal) in [
+        ("id,list,documentId,price\n7,a,BR-2001,#N/A\n", "#N/A", false),
+        ("id,list,Discount Group,factor\n7,a,wipers,0.4\n", "`discountGroup`", false),
+        ("id,list,documentId,price\n7,a,BR-2001 ,5\n", "`documentId` \"BR-2001 \"", true),
+        ("id,list,documentId,price\n7,a ,BR-2001,5\n", "`list` \"a \"", true),
+        ("id,list,documentId,price\n7,a,4.00638E+12,5\n", "4.00638E+12", true),
+        ("id,list,discountGroup,factor\n7,a, ,0.4\n", "only spaces", true),
+        ("id,list,kind,factor\n6,a,wipers,0.4\n7,a,engines,0.9\n", "\"kind\"", true),
+    ] {
+        let error = upload_csv(&shop, "", csv).await?;
+        let message = error["message"].as_str().unwrap_or_default();
+        assert_eq!(error["code"], "invalid_price_row", "{csv}");
+        assert!(message.contains("`7`") && message.contains(expected_cause), "{message}");
+        assert_eq!(shop.list_documents("prices").await?, json!([]));
+        assert_eq!(upload_csv(&shop, "csvMode=strict", csv).await?.is_null(), is_literal, "{csv}");
+        shop.client.run_task(Method::DELETE, "/indexes/prices/documents", &Value::Null).await?;
+    }
+    let csv = "id,list,discountGroup,factor,note\n1,a,wipers,0.4,new\n2,a,,0.9,old\n";
+    assert_eq!(upload_csv(&shop, "", csv).await?, Value::Null);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_feed_for_one_list_changes_no_row_of_another() -> Result<()> {
+    let shop = start_shop().await?;
+    let format_rows = |list| format!("id,list,factor\n1,{list},0.5\n");
+    assert_eq!(upload_csv(&shop, "", &format_rows("north")).await?, Value::Null);
+    let rows = shop.list_documents("prices").await?;
+    for (list, flags, expected_cause) in [
+        ("south", "--delete-missing --filter list=south", "a row of the list `north`"),
+        ("south", "--delete-missing --filter list!=north", "a row of the list `north`"),
+        ("North", "--delete-missing --filter list=north", "does not name"),
+        ("south", "--retry-seconds 60", "a row of the list `north`"),
+    ] {
+        let result =
+            shop.import("a.csv", format_rows(list), &format!("--index prices {flags}")).await;
+        assert!(result.unwrap_err().to_string().contains(expected_cause), "{flags}");
+        assert_eq!(shop.list_documents("prices").await?, rows);
+    }
+    // A feed that covers both lists may number its rows anew.
+    let flags = "--index prices --delete-missing";
+    shop.import(
+        "a.csv",
+        format_rows("south"),
+        &format!("{flags} --filter list=north\tOR\tlist=south"),
+    )
+    .await?;
+    shop.import("a.csv", format_rows("west"), flags).await?;
+    assert_eq!(shop.list_values("prices", "list").await?, json!(["west"]));
     Ok(())
 }
 
