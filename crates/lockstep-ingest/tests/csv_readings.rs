@@ -81,6 +81,10 @@ fn a_stray_quote_and_an_inch_or_ditto_mark_join_no_rows() {
         "id;price;name\n1;50;\"Clamp\n2;3;Hose\n3;7;Wiper XL\"\n",
         "id,name,price\nA,\"Belt 6PK 1200,14.50\nOC 92,12V fan 10\",639.90\n",
         "id,name\nA1,\"Hose\nOC 91,15\"\n",
+        "id,name,price\nA8,\"Heavy duty clamp,90\nA9,Hose 12 in\",100\n",
+        "id;price;name\nA8;90;\"Clamp\nA9;100;Type XL\"\n",
+        "name,id\n\"Clamp,A8\nType XL\",A9\n",
+        "id,name\nA8,\"Clamp\nA9,Hose, black\"\n",
         "id, name\nA, \"Hose\n\nB, Pipe 1,5\"\n",
         "name,id\n\"Hose 12,4711\nPipe ¾\",4712\n",
         "id,name,price\nA,\"Pad, $1.50 \nC,Disc, POA \nB,Hose 1/2\", $2.50 \n",
@@ -116,6 +120,9 @@ fn a_multi_line_cell_that_cannot_be_rows_is_accepted() {
         "Clamp\nzinc plated",
         "Clamp, heavy\nsteel, zinc plated",
         "Pad\nSizes 8,10",
+        "Pad, front\nFits Golf 2018, 2019",
+        "Pad, front,\nlow dust, quiet\nWidth: 52, height: 20",
+        "Pad, front\nS,M,L,XL",
         "Pad, front\nceramic, low dust\nGolf, Polo, Passat",
         "Pad, front\nceramic, low dust, quiet\nGolf, Polo, Passat",
         "\nPad, front\n",
@@ -366,10 +373,104 @@ fn assert_only_written_rows(file: &str, written_documents: &[Value]) {
 fn has_joined_rows(document: &Value) -> bool {
     let cells = ["id", "a", "b"].map(|name| document[name].as_str().unwrap());
     let row = cells.join(",");
-    let ends_in_digit = |cell: &&str| cell.contains('\n') && cell.ends_with(char::is_numeric);
     let is_prose = cells.iter().all(|cell| !cell.replace(", ", "").contains(','));
+    let last_line = row.lines().last().unwrap_or_default();
+    let has_surplus_cells = last_line.replace(", ", "").split(',').count() > cells.len();
+    let ends_in_digit = |cell: &&str| cell.contains('\n') && cell.ends_with(char::is_numeric);
     row.lines().all(|line| line.split(',').count() >= cells.len())
-        && (cells.iter().any(ends_in_digit) || (row.lines().count() >= 3 && !is_prose))
+        && !is_prose
+        && match row.lines().count() {
+            1 => false,
+            2 => !has_surplus_cells || cells.iter().any(ends_in_digit),
+            _ => true,
+        }
+}
+
+#[test]
+fn no_stray_quote_joins_the_rows_of_a_writer_that_escapes_nothing() {
+    let names = ["Clip", "\"Heavy duty", "Hose 12 in\"", "Pipe 1/2\"", "Type (A)\"", "\"", " Nut"];
+    for names in std::iter::repeat_n(names, 3).multi_cartesian_product() {
+        for columns in ["id", "name", "price"].into_iter().permutations(3) {
+            let documents = Vec::from_iter(names.iter().enumerate().map(
+                |(index, name)| json!({"id": format!("A{index}"), "name": name, "price": "1.50"}),
+            ));
+            let rows = documents.iter().map(|it| {
+                columns.iter().map(|column| it[column].as_str().unwrap()).join(",") + "\n"
+            });
+            let file = format!("{}\n{}", columns.join(","), String::from_iter(rows));
+            assert_only_written_rows(&file, &documents);
+        }
+    }
+}
+
+#[test]
+fn a_valid_file_with_prose_in_several_lines_is_accepted() {
+    let lines =
+        ["Pad, front", "Fits 2018, 2019, 2020", "Golf, Polo,", "Width: 52", "Disc 15\"", ""];
+    for lines in
+        (2..=4).flat_map(|count| std::iter::repeat_n(lines, count).multi_cartesian_product())
+    {
+        let text = lines.join("\n");
+        // A last comma may precede a ditto mark.
+        if text.trim_end().ends_with(',') {
+            continue;
+        }
+        let cell = quote_cell(&text);
+        assert_accepted(&format!("id,text\nA1,{cell}\n"), 1);
+        assert_accepted(&format!("id,text,price\nA1,{cell},1.50\n"), 1);
+    }
+}
+
+#[test]
+fn the_header_of_a_second_file_is_no_document() {
+    let build_file =
+        |header: &str| format!("id,price:number,stock\nA1,34.90,5\n{header}\nA2,3,12\n");
+    for header in ["id,stock,price", "Stock, PRICE:number ,\u{feff}ID"] {
+        let file = build_file(header);
+        for result in
+            [upload_file(CSV, &file), upload_file(STRICT_CSV, &file), import_valid_rows(&file)]
+        {
+            assert!(result.unwrap_err().contains("in another order at line 3 "), "{header}");
+        }
+    }
+    let file = "id,net_price\nA1,5\nID,Net Price:number\nA2,3\n";
+    assert!(upload_file(STRICT_CSV, file).unwrap_err().contains("repeats the header at line 3 "));
+    assert_eq!(import_valid_rows(file).unwrap().len(), 2);
+    assert_eq!(convert_file(file, 4).unwrap().len(), 3);
+    for header in ["id,Bestand,Preis", "stock,id,cost", "sku,stock,price"] {
+        let file = build_file(header).replace(":number", "");
+        assert_ambiguous(&file, "or the header of a second table", 3);
+    }
+    assert_accepted("id,sale,new\nA1,Sale,New\nbolt,Sale,New\nA2,id,sale\nnew,x,y\n", 4);
+}
+
+#[test]
+fn the_cells_of_a_file_decide_its_decimal_mark() {
+    // The values in cluster versions 4 and 5.
+    for (cells, expected) in [
+        (["150.000 ₫", "45.000 ₫", "1"], [Some(150.0), None]),
+        (["1.049 €", "45 €", "0.5"], [Some(1.049), None]),
+        (["1.049 €", "45 €", "0,5"], [None, Some(1049.0)]),
+        (["1.250 KWD", "45", "0,5"], [None; 2]),
+        (["1.049", "45", "0,5"], [None; 2]),
+        (["+1.049", "45", "1"], [Some(1.049), None]),
+        (["1.049 €", "0.459 €", "1"], [Some(1.049); 2]),
+        (["1.049 €", "34,90 €", "1"], [Some(1049.0); 2]),
+        (["1.049", "45", "1"], [Some(1.049); 2]),
+        (["1,500", "12", "1,049.50"], [None, Some(1500.0)]),
+        (["€1,500", "12", "0.5"], [None, Some(1500.0)]),
+        (["$1,500", "12", "1"], [Some(1500.0); 2]),
+        (["1,500", "12", "1"], [None; 2]),
+        (["1,500", "12", "1.049"], [None; 2]),
+        (["1,500", "12", "0,5"], [None; 2]),
+    ] {
+        let [first, second, other] = cells.map(quote_cell);
+        let file = format!("id,a:number,b:number\nA1,{first},1\nA2,{second},{other}\n");
+        let actual = [4, 5].map(|version| convert_file(&file, version).ok()?[0]["a"].as_f64());
+        assert_eq!(actual, expected, "{file}");
+        let imported = import_valid_rows(&file).unwrap().into_iter().find(|it| it["id"] == "A1");
+        assert_eq!(imported.and_then(|it| it["a"].as_f64()), expected[1], "{file}");
+    }
 }
 
 #[test]

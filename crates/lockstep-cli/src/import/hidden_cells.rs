@@ -1,4 +1,4 @@
-//! The hidden rows and columns of a sheet, which the cell reader does not report.
+//! The hidden rows, columns and zeros of a sheet, which the cell reader does not report.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Cursor};
@@ -26,6 +26,8 @@ pub(super) enum HiddenCellMode {
 pub(super) struct HiddenRanges {
     rows: BTreeSet<u32>,
     columns: Vec<RangeInclusive<u32>>,
+    /// Whether the sheet's view shows a zero only under a format with a section for it.
+    pub hides_zeros: bool,
 }
 
 impl HiddenRanges {
@@ -33,12 +35,14 @@ impl HiddenRanges {
         let archive = &mut ZipArchive::new(Cursor::new(workbook))?;
         let sheet_path = find_sheet_path(archive, sheet_name)?;
         let (mut ranges, mut row_number) = (Self::default(), 0_u32);
-        visit_elements(archive, &sheet_path, &["row", "col"], |name, attributes| {
+        visit_elements(archive, &sheet_path, &["row", "col", "sheetView"], |name, attributes| {
             let get_text = |name: &str| attributes.get(name).map_or("", String::as_str);
             let get_number = |name| get_text(name).parse::<u32>().ok();
             let is_hidden = matches!(get_text("hidden"), "1" | "true")
                 || ["ht", "width"].iter().any(|size| get_text(size).parse() == Ok(0.0));
-            if name == "row" {
+            if name == "sheetView" {
+                ranges.hides_zeros |= matches!(get_text("showZeros"), "0" | "false");
+            } else if name == "row" {
                 row_number = get_number("r").unwrap_or(row_number.saturating_add(1));
                 ranges.rows.extend(row_number.checked_sub(1).filter(|_| is_hidden));
             } else if let (true, Some(min), Some(max @ 1..)) =

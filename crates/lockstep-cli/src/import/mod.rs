@@ -5,6 +5,7 @@ mod columns;
 mod dump;
 mod dump_settings;
 mod erasure;
+mod format_sections;
 mod hidden_cells;
 mod json_text;
 mod number_format;
@@ -14,9 +15,10 @@ mod sheet_cells;
 mod source;
 mod stored_index;
 mod table_encoding;
+mod title;
 mod workbook;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,6 +29,7 @@ use self::rows::Rows;
 use self::source::{Source, SourceOptions};
 use self::stored_index::StoredIndex;
 use self::table_encoding::{ENCODED_FORMAT, encode_csv};
+use self::title::KeyColumn;
 use super::ConnectionOptions;
 use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite};
 
@@ -118,7 +121,7 @@ pub async fn import_file(ImportCommand { options, connection }: ImportCommand) -
     match (&options.meilisearch_dump, &options.file, &options.index) {
         (Some(path), ..) => dump::import_dump(&submitter, path).await,
         (_, Some(path), Some(index_uid)) => {
-            import_rows(&submitter, &options, Source::read(path, &options.source)?, index_uid).await
+            import_rows(&submitter, &options, path, index_uid).await
         }
         _ => unreachable!("clap requires a dump, or a file and an index"),
     }
@@ -127,7 +130,7 @@ pub async fn import_file(ImportCommand { options, connection }: ImportCommand) -
 async fn import_rows(
     submitter: &TaskSubmitter<'_>,
     options: &ImportOptions,
-    source: Source,
+    path: &Path,
     index_uid: &str,
 ) -> Result<()> {
     let start_time = Instant::now();
@@ -137,6 +140,10 @@ async fn import_rows(
         index.is_some() || !options.update,
         "the index `{index_uid}` does not exist, so --update has nothing to change"
     );
+    let stored_key = index.as_ref().and_then(|index| index.primary_key.clone());
+    let primary_key = options.primary_key.clone().or(stored_key);
+    let key = KeyColumn { primary_key, mappings: options.map.clone() };
+    let source = Source::read(path, &options.source, key)?;
     let rows = columns::read_matched_rows(&source, options, index.as_ref()).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {

@@ -3,8 +3,11 @@
 //! | Cell | Result |
 //! | --- | --- |
 //! | Number or boolean | A column of only numbers or only booleans has that type. A number cell keeps its value beside text such as `12,50` |
-//! | Amount, as under `#,##0.00 EUR` or `0.0 kg` | The number. In the primary key, an integer has the shown text |
-//! | Code, as under `00000`, `000-000`, `"SKU-"0` or `"SKU-"@` | The shown text. A negative number gets only leading zeros, and only in a text column other than the id |
+//! | Amount, as under `#,##0.00 EUR` or `0.0 kg` | The number. In the primary key, the shown text if it has letters |
+//! | Any number in a `:string` column | The shown text, such as `15%` or `1,234.50 €` |
+//! | Value that its format replaces by text, as 0 under `0.00;-0.00;"on request"` | That text. A zero that shows as a dash is 0 |
+//! | Value that shows nothing, as 0 under `0.00;-0.00;` or `#`, or in a sheet that hides zeros | A hidden value |
+//! | Code, as under `00000`, `000-000`, `"SKU-"0`, `"RS-"0.0` or `"SKU-"@` | The shown text. A negative number gets only leading zeros, and only in a text column other than the id |
 //! | Integer under a format that fits both, such as `"R"0` or `0\.000` | The shown text in the primary key, and the number if its column has a fraction under that format. Otherwise it needs a type |
 //! | Number under `0.00` or `00.0000` | The number in a number column, and otherwise text with the format's zeros |
 //! | Integer id under such a format | The shown text, such as `14.0000`, and the integer under `0.0` and `0.00`. It needs a type if that could duplicate a document |
@@ -16,91 +19,27 @@
 
 use lockstep_ingest::document::parse_number_spelling;
 
+use super::format_sections::{Section, Token, fill_integer, is_digit, join_literals};
+use super::format_sections::{select_number_section, select_text_section};
+
 /// Between digits, these group the thousands of an amount, as in `#\ ##0`.
 const GROUP_SEPARATORS: &str = " \u{a0}\u{202f}'’.,";
-
-/// Parts of the formats of times that have digits, such as `hh:mm:ss.000` and `yyyy-mm-dd 00:00`.
-const TIME_PATTERNS: [&str; 5] = ["yy", ":m", "m:", "ss.0", "s].0"];
 
 /// The largest denominator of a spreadsheet's built-in formats is 999.
 const MAX_DENOMINATOR: u32 = 1024;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Token {
-    /// `0`, or the whole number as in `General` and `@`.
-    RequiredDigit,
-    /// `#` or `?`
-    OptionalDigit,
-    Literal(char),
-    DecimalPoint,
-    FractionBar,
-    /// An exponent, a percent sign or another sign of a quantity.
-    Operator,
-}
-
-fn is_digit(token: &Token) -> bool {
-    matches!(token, Token::RequiredDigit | Token::OptionalDigit)
-}
-
-/// A part of a format between semicolons.
-#[derive(Default)]
-struct Section {
-    /// Such as `<=99999`.
-    condition: Option<String>,
-    tokens: Vec<Token>,
-    /// Whether it has `@`, and so applies to text cells.
-    formats_text: bool,
-}
-
-impl Section {
-    fn accepts_number(&self, number: f64) -> bool {
-        let Some(condition) = &self.condition else { return true };
-        let operand = condition.trim_start_matches(['<', '>', '=']);
-        let operators = &condition[..condition.len() - operand.len()];
-        let ordering = operand.trim().parse().map(|operand| number.total_cmp(&operand));
-        ordering.is_ok_and(|ordering| {
-            operators.contains(['<', '=', '>'][(ordering as i8 + 1) as usize])
-        })
+/// Returns the format code of a cell. The built-in formats for East Asia and Thailand have none in
+/// the file or the reader, and get one with the same meaning.
+pub(super) fn resolve_format_code(format: &calamine::NumberFormat) -> &str {
+    match format.format_id.filter(|_| format.format_code == "General") {
+        Some(79) => "[h]:mm:ss",
+        Some(27..=36 | 50..=58 | 71..=81) => "yyyy-mm-dd hh:mm:ss",
+        Some(67) => "0%",
+        Some(68) => "0.00%",
+        Some(69 | 70) => "# ??/??",
+        _ if format.format_code.is_empty() => "General",
+        _ => &format.format_code,
     }
-}
-
-fn parse_sections(format_code: &str) -> Vec<Section> {
-    let (mut sections, mut section) = (Vec::new(), Section::default());
-    let mut characters = format_code.chars();
-    while let Some(character) = characters.next() {
-        section.formats_text |= character == '@';
-        let tokens = &mut section.tokens;
-        match character {
-            ';' => sections.push(std::mem::take(&mut section)),
-            '0' | '@' => tokens.push(Token::RequiredDigit),
-            'G' | 'g' if characters.as_str().to_ascii_lowercase().starts_with("eneral") => {
-                characters.nth("eneral".len() - 1);
-                tokens.push(Token::RequiredDigit);
-            }
-            '#' | '?' => tokens.push(Token::OptionalDigit),
-            '"' => tokens
-                .extend(characters.by_ref().take_while(|next| *next != '"').map(Token::Literal)),
-            '\\' => tokens.extend(characters.next().map(Token::Literal)),
-            // Padding by the width of the next character, or by repeating it.
-            '_' | '*' => drop(characters.next()),
-            // A condition, a color or a locale.
-            '[' => {
-                let text = String::from_iter(characters.by_ref().take_while(|next| *next != ']'));
-                if text.starts_with(['<', '>', '=']) {
-                    section.condition = Some(text);
-                }
-            }
-            '.' => tokens.push(Token::DecimalPoint),
-            '/' => tokens.push(Token::FractionBar),
-            ',' | '%' => tokens.push(Token::Operator),
-            'E' | 'e' if characters.as_str().starts_with(['+', '-']) => {
-                tokens.push(Token::Operator)
-            }
-            _ => tokens.push(Token::Literal(character)),
-        }
-    }
-    sections.push(section);
-    sections
 }
 
 /// What a format says about its integers.
@@ -114,11 +53,11 @@ pub(super) enum FormatKind {
     Ambiguous,
 }
 
-fn join_literals(tokens: &[Token]) -> String {
-    String::from_iter(tokens.iter().filter_map(|token| match token {
-        Token::Literal(character) => Some(character),
-        _ => None,
-    }))
+fn is_currency(affix: &str) -> bool {
+    affix.contains('$')
+        || (affix.contains(|character: char| !" -+(".contains(character))
+            && !affix.contains(char::is_numeric)
+            && parse_number_spelling(&format!("{}1.00", affix.trim())).is_some())
 }
 
 /// Classifies a format by the text around its digits. `is_mask` if the digits are padded or divided
@@ -130,12 +69,6 @@ fn classify_format(
     is_grouped: bool,
 ) -> Option<FormatKind> {
     let has_text = |affix: &str| affix.contains(char::is_alphanumeric);
-    let is_currency = |affix: &str| {
-        affix.contains('$')
-            || (affix.contains(|character: char| !" -+(".contains(character))
-                && !affix.contains(char::is_numeric)
-                && parse_number_spelling(&format!("{}1.00", affix.trim())).is_some())
-    };
     let is_symbol = |affix: &str| is_currency(affix) && !has_text(affix);
     if (prefix.ends_with(['-', '_']) && has_text(prefix))
         || (suffix.starts_with(['-', '_']) && has_text(suffix))
@@ -161,16 +94,12 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
         return None;
     }
     let number = digits.parse().ok()?;
-    let section = parse_sections(format_code).into_iter().find(|it| it.accepts_number(number))?;
-    let tokens = section.tokens;
+    let tokens = select_number_section(number, format_code).tokens;
     let (first, last) = (tokens.iter().position(is_digit)?, tokens.iter().rposition(is_digit)?);
     let last_group_length = tokens[first..=last].iter().rev().take_while(|it| is_digit(it)).count();
     let is_separator = |token: &Token| matches!(token, Token::Literal(it) if last_group_length != 3 || !GROUP_SEPARATORS.contains(*it));
     let required_count = tokens.iter().filter(|token| **token == Token::RequiredDigit).count();
-    if [Token::Operator, Token::DecimalPoint, Token::FractionBar]
-        .iter()
-        .any(|it| tokens.contains(it))
-    {
+    if !tokens.iter().all(|token| is_digit(token) || matches!(token, Token::Literal(_))) {
         return None;
     }
     let is_grouped = !tokens[first..last].iter().all(is_digit);
@@ -189,31 +118,34 @@ pub(super) fn apply_digit_mask(digits: &str, format_code: &str) -> Option<(Strin
         && last_group_length == 3
         && matches!(tokens[first..=last], [.., Token::Literal('.' | ','), _, _, _])
         && parse_number_spelling(format!("{prefix}1.000{suffix}").trim()).is_some();
-    let (mut digits, mut reversed_text) = (digits.chars().rev(), String::new());
-    for (position, token) in tokens.into_iter().enumerate().rev() {
-        match token {
-            Token::Literal(character) => reversed_text.push(character),
-            Token::RequiredDigit => reversed_text.push(digits.next().unwrap_or('0')),
-            _ => reversed_text.extend(digits.next()),
-        }
-        if position == first {
-            reversed_text.extend(digits.by_ref());
-        }
-    }
-    let text = String::from_iter(reversed_text.trim().chars().rev());
+    let text = fill_integer(&tokens, digits).trim().to_owned();
     Some((text, if may_be_amount { FormatKind::Ambiguous } else { kind }))
 }
 
-/// Returns the section that formats `value`, without the sign of a section for negative numbers.
-fn find_number_section(value: f64, format_code: &str) -> Option<Section> {
-    let mut sections = parse_sections(format_code);
-    sections.retain(|section| !section.formats_text);
-    // Without conditions, a second section formats the negative numbers and has their sign.
-    if value < 0.0 && sections.len() > 1 && sections[0].condition.is_none() {
-        sections.remove(0);
-        sections[0].tokens.retain(|token| !matches!(token, Token::Literal('-' | '(' | ')' | ' ')));
+/// Classifies a format with a decimal point by the text around its digits, if that has letters.
+pub(super) fn classify_decimal_format(section: &Section) -> Option<FormatKind> {
+    let [prefix, suffix] = section.get_affixes();
+    let is_decimal =
+        section.tokens.contains(&Token::DecimalPoint) && !section.tokens.contains(&Token::Exponent);
+    let has_letters = [&prefix, &suffix].iter().any(|affix| affix.contains(char::is_alphabetic));
+    // Decimals make an amount of any other prefix.
+    (is_decimal && has_letters).then(|| classify_format(&prefix, &suffix, false, true))?
+}
+
+/// Returns the text that `section` shows instead of `number`, which is empty if it hides the number.
+pub(super) fn find_replacement_text(number: f64, section: &Section) -> Option<String> {
+    if section.has_digits() && (number != 0.0 || section.tokens.contains(&Token::RequiredDigit)) {
+        return None;
     }
-    sections.into_iter().find(|it| it.accepts_number(value))
+    let text = section.format_number(number);
+    let word = text.trim_matches(|character| " -–—.,".contains(character));
+    let is_blank = word.is_empty() || is_currency(word);
+    let is_accounting_zero = number == 0.0 && is_blank && text.contains(['-', '–', '—']);
+    if is_accounting_zero || word.replace(',', ".").parse() == Ok(number) {
+        return None;
+    }
+    // A zero under `#" kg"` shows only its unit.
+    Some(if is_blank || section.has_digits() { String::new() } else { text })
 }
 
 /// Returns the number of required digits, or `None` unless all `tokens` are digits.
@@ -228,14 +160,14 @@ fn count_zeros(tokens: &[Token]) -> Option<usize> {
 /// Returns `number` with leading zeros, if it is a negative integer and a mask such as `00000` adds any.
 pub(super) fn pad_negative_integer(number: &str, format_code: &str) -> Option<String> {
     let digits = number.strip_prefix('-').filter(|digits| !digits.contains('.'))?;
-    let width = count_zeros(&find_number_section(number.parse().ok()?, format_code)?.tokens)?;
+    let width = count_zeros(&select_number_section(number.parse().ok()?, format_code).tokens)?;
     (digits.len() < width).then(|| format!("-{digits:0>width$}"))
 }
 
 /// Returns `number` with the zeros that a format such as `00.0000` adds. It is never rounded, and an
 /// integer gets decimals only if the format also has leading zeros.
 pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
-    let section = find_number_section(number.parse().ok()?, format_code)?;
+    let section = select_number_section(number.parse().ok()?, format_code);
     let (sign, number) = number.split_at(usize::from(number.starts_with('-')));
     let point = section.tokens.iter().position(|token| *token == Token::DecimalPoint)?;
     let integer_width = count_zeros(&section.tokens[..point])?;
@@ -245,24 +177,13 @@ pub(super) fn pad_decimal(number: &str, format_code: &str) -> Option<String> {
     Some(format!("{sign}{integer:0>integer_width$}.{fraction:0<fraction_width$}"))
 }
 
-/// Returns `text` as a sheet shows it, if a format such as `"SKU-"@` adds letters or digits.
+/// Returns `text` as a sheet shows it, if a format such as `"SKU-"@` adds letters or digits, or if
+/// it replaces the text. The result is empty if the format hides the text.
 pub(super) fn apply_text_format(text: &str, format_code: &str) -> Option<String> {
-    let tokens = parse_sections(format_code).into_iter().find(|it| it.formats_text)?.tokens;
-    let parts = tokens.split(|token| *token == Token::RequiredDigit).map(join_literals);
-    let has_affix = join_literals(&tokens).contains(char::is_alphanumeric);
-    has_affix.then(|| Vec::from_iter(parts).join(text))
-}
-
-/// Whether a format that has the letters of a date is that of a number, as `0.00 EUR` is.
-pub(super) fn is_number_format(format_code: &str) -> bool {
-    let lowercase_code = format_code.to_ascii_lowercase();
-    parse_sections(format_code)[0].tokens.iter().any(is_digit)
-        && !TIME_PATTERNS.iter().any(|pattern| lowercase_code.contains(pattern))
-}
-
-/// Whether `format_code` shows nothing. Its fourth section is that of text.
-pub(super) fn hides_value(format_code: &str, is_text: bool) -> bool {
-    if is_text { format_code.ends_with(";;;") } else { format_code.starts_with(";;") }
+    let section = select_text_section(format_code)?;
+    let parts = section.tokens.split(|token| *token == Token::RequiredDigit).map(join_literals);
+    let has_affix = join_literals(&section.tokens).contains(char::is_alphanumeric);
+    (has_affix || !section.has_digits()).then(|| Vec::from_iter(parts).join(text))
 }
 
 /// Returns `number` as a fraction, if it is no integer and has a format such as `# ?/?` or
@@ -271,7 +192,7 @@ pub(super) fn format_fraction(number: f64, format_code: &str) -> Option<String> 
     if number.fract() == 0.0 || !format_code.contains('/') {
         return None;
     }
-    let tokens = find_number_section(number, format_code)?.tokens;
+    let tokens = select_number_section(number, format_code).tokens;
     let bar = tokens.iter().position(|token| *token == Token::FractionBar)?;
     let numerator_start = bar - tokens[..bar].iter().rev().take_while(|it| is_digit(it)).count();
     let denominator_text = String::from_iter(tokens[bar + 1..].iter().map_while(|it| match it {

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Read, read_to_string};
 
 use anyhow::{Context, Result, bail, ensure};
-use calamine::{Data, DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx};
+use calamine::{Data, DataRef, Dimensions, ExcelDateTime, ExcelDateTimeType, Reader};
+use calamine::{SheetType, SheetVisible, Xlsx};
 use lockstep_ingest::limits::MAX_PAYLOAD_BYTES;
 
+use super::format_sections::{Section, select_number_section};
 use super::hidden_cells::{HiddenCellMode, HiddenRanges};
 use super::number_format::{
-    FormatKind, apply_digit_mask, apply_text_format, format_fraction, hides_value,
-    is_number_format, pad_decimal, pad_negative_integer,
+    FormatKind, apply_digit_mask, apply_text_format, classify_decimal_format,
+    find_replacement_text, format_fraction, pad_decimal, pad_negative_integer, resolve_format_code,
 };
+use super::title::{KeyColumn, SAMPLE_ROW_COUNT, SampleRow, describe_title, find_title};
 
 /// A spreadsheet keeps 15 digits, and replaces the others by zeros.
 const MIN_INEXACT_INTEGER: f64 = 1e15;
@@ -19,6 +22,8 @@ const MIN_INEXACT_INTEGER: f64 = 1e15;
 /// The days from the epoch of 1900 to that of 1904, and to the year 10000.
 const EPOCH_1904_DAY: f64 = 1462.0;
 const END_DAY: f64 = 2_958_466.0;
+
+const MAX_SHEET_COLUMN_COUNT: usize = 16_384;
 
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
@@ -32,6 +37,8 @@ pub(super) struct SheetOptions {
     /// What to do with the hidden rows, columns and cells of a sheet [default: refuse the sheet]
     #[arg(long, value_name = "MODE")]
     hidden_cells: Option<HiddenCellMode>,
+    #[arg(skip)]
+    pub key: KeyColumn,
 }
 
 /// The columns in which every format that can be a digit mask is applied.
@@ -57,8 +64,12 @@ pub(super) struct SheetCells {
     pub padded_decimals: BTreeMap<(u32, u32), String>,
     /// By row, the digits of each integer id whose format adds decimals.
     pub padded_ids: BTreeMap<u32, String>,
+    /// The result of `describe_title`.
+    pub title_notes: Vec<String>,
     /// The cells whose format hides their value.
     blanked_positions: BTreeSet<(u32, u32)>,
+    /// The cells that are blank if the sheet's view hides zeros.
+    zero_positions: Vec<(u32, u32)>,
 }
 
 pub(super) fn read_cells(
@@ -76,19 +87,28 @@ pub(super) fn read_cells(
         .filter(|it| sheet.map_or(it.visible == SheetVisible::Visible, |name| name == it.name));
     let mut sheets = Vec::new();
     for name in Vec::from_iter(candidates.map(|worksheet| worksheet.name.clone())) {
-        let cells = read_values(&mut workbook, &name, code_columns)?;
-        let formula_position = find_uncalculated_formula(&mut workbook, &name, has_placeholders)?;
+        let sample = read_sample(&mut workbook, &name)?;
+        let title = find_title(&sample, &options.key, "row");
+        // The error counts only if this is the one sheet with data.
+        let skipped_rows = title.as_deref().unwrap_or_default();
+        let first_row =
+            skipped_rows.last().map_or(0, |_| sample[skipped_rows.len()].number as u32 - 1);
+        let cells = read_values(&mut workbook, &name, first_row, code_columns)?;
+        let formula_position =
+            find_uncalculated_formula(&mut workbook, &name, first_row, has_placeholders)?;
         if !cells.rows.is_empty() || formula_position.is_some() {
-            sheets.push((name, cells, formula_position));
+            let title_notes = title.map(|rows| describe_title(rows, "row"));
+            sheets.push((name, cells, formula_position, title_notes));
         }
     }
     ensure!(sheets.len() < 2, "several sheets have data; pass --sheet with one of {names:?}");
-    let Some((name, mut cells, formula_position)) = sheets.pop() else {
+    let Some((name, mut cells, formula_position, title_notes)) = sheets.pop() else {
         bail!(
             "found no sheet with data{}; the workbook has {names:?}",
             sheet.map_or(" that is visible".into(), |name| format!(" named `{name}`"))
         );
     };
+    cells.title_notes = title_notes?;
     if let Some(position) = formula_position {
         bail!(
             "{} holds a formula whose result is not saved; recalculate and save the workbook in a \
@@ -172,70 +192,114 @@ fn has_mask_decimals(text: &str) -> bool {
     text.contains(".000")
 }
 
+/// Returns the rows among which the header is.
+fn read_sample(workbook: &mut Workbook, name: &str) -> Result<Vec<SampleRow>> {
+    let (mut reader, mut rows) = (workbook.worksheet_cells_reader(name)?, Vec::<SampleRow>::new());
+    while let Some(cell) = reader.next_cell()?.filter(|_| rows.len() <= SAMPLE_ROW_COUNT) {
+        let ((row, column), text) =
+            (cell.get_position(), Data::from(cell.get_value().clone()).to_string());
+        let (number, column) = (row as usize + 1, column as usize);
+        if text.trim().is_empty() || column >= MAX_SHEET_COLUMN_COUNT {
+            continue;
+        }
+        let row = rows.pop_if(|last| last.number == number);
+        let mut row = row.unwrap_or(SampleRow { number, cells: Vec::new() });
+        row.cells.resize(row.cells.len().max(column + 1), String::new());
+        row.cells[column] = text;
+        rows.push(row);
+    }
+    rows.truncate(SAMPLE_ROW_COUNT);
+    Ok(rows)
+}
+
 fn read_values(
     workbook: &mut Workbook,
     name: &str,
+    first_row: u32,
     code_columns: &CodeColumns,
 ) -> Result<SheetCells> {
     let mut cells = SheetCells::default();
     let (mut masked_cells, mut fraction_formats) = (Vec::new(), BTreeSet::new());
     let (mut padded_integers, mut fractions) = (Vec::new(), Vec::new());
+    let is_1904 = workbook.has_1904_epoch();
     let mut reader = workbook.worksheet_cells_reader(name)?;
     while let Some((cell, style_id)) = reader.next_cell_with_style_id()? {
         let (row, column) = cell.get_position();
         let format = reader.styles().get(style_id).and_then(|style| style.number_format.as_ref());
-        let value = match (cell.get_value(), format) {
-            // The reader takes any unquoted d, m, h, y, s, b, e or g for a part of a date.
-            (DataRef::DateTime(time), Some(format)) if is_number_format(&format.format_code) => {
-                Data::Float(time.as_f64())
+        let format_code = format.map_or("General", resolve_format_code);
+        let is_below_header = cells.rows.keys().next().is_some_and(|header| *header < row);
+        let mut value = Data::from(cell.get_value().clone());
+        let (mut section, mut replacement) = (Section::default(), None);
+        match &value {
+            _ if row < first_row => continue,
+            Data::Empty => continue,
+            Data::String(text) if text.trim().is_empty() => continue,
+            Data::String(text) => replacement = apply_text_format(text, format_code),
+            &Data::Float(number) => section = select_number_section(number, format_code),
+            Data::DateTime(time) => {
+                section = select_number_section(time.as_f64(), format_code);
+                // The reader sees only the first section, and takes `0.00 EUR` for a date.
+                value = Data::Float(time.as_f64());
             }
-            (value, _) => Data::from(value.clone()),
-        };
-        if format.is_some_and(|format| {
-            hides_value(&format.format_code, matches!(value, Data::String(_)))
-        }) {
-            cells.blanked_positions.insert((row, column));
+            _ => {}
         }
-        if let (Some(format), Data::Float(number)) = (format, &value)
-            && has_exact_digits(*number)
+        if let Data::Float(number) = value {
+            if number == 0.0 && !section.is_zero_section {
+                cells.zero_positions.push((row, column));
+            }
+            if section.is_time() {
+                let kind = match section.is_duration() {
+                    true => ExcelDateTimeType::TimeDelta,
+                    false => ExcelDateTimeType::DateTime,
+                };
+                value = Data::DateTime(ExcelDateTime::new(number, kind, is_1904));
+            } else {
+                replacement = find_replacement_text(number, &section);
+            }
+        }
+        match replacement {
+            Some(text) if text.trim().is_empty() => {
+                cells.blanked_positions.insert((row, column));
+            }
+            Some(text) if is_below_header => value = Data::String(text),
+            _ => {}
+        }
+        if let Data::Float(number) = value
+            && has_exact_digits(number)
+            && format_code != "General"
         {
-            let (format_code, digits) = (&format.format_code, format_cell(&value));
-            if let Some(text) = format_fraction(*number, format_code) {
+            let (digits, column_format) = (format_cell(&value), (column, format_code.to_owned()));
+            let fraction = format_fraction(number, format_code);
+            let shown_text = fraction.clone().unwrap_or_else(|| section.format_number(number));
+            if is_below_header && shown_text != digits && !shown_text.is_empty() {
+                cells.formatted_columns.entry(column).or_default();
+                if code_columns.string_columns.contains(&column) {
+                    cells.rows.entry(row).or_default().insert(column, Data::String(shown_text));
+                    continue;
+                }
+            }
+            if let Some(text) = fraction {
                 fractions.push(((row, column), text));
+            } else if let Some(kind) = classify_decimal_format(&section) {
+                masked_cells.push((row, column_format, shown_text, kind));
+                cells.rows.entry(row).or_default().insert(column, value);
+                continue;
             } else if let Some(text) = pad_decimal(&digits, format_code) {
-                let column_format = (column, format_code.clone());
-                masked_cells.push((row, column_format, text.clone(), FormatKind::Amount));
+                masked_cells.push((row, column_format.clone(), text.clone(), FormatKind::Amount));
                 cells.padded_decimals.extend((text != digits).then_some(((row, column), text)));
             } else if let Some(text) = pad_decimal(&format!("{digits}."), format_code)
                 .or_else(|| pad_negative_integer(&digits, format_code))
                 && !text.ends_with('.')
             {
-                padded_integers.push((
-                    row,
-                    (column, format_code.clone()),
-                    text,
-                    FormatKind::Amount,
-                ));
+                padded_integers.push((row, column_format.clone(), text, FormatKind::Amount));
             }
             if let Some((text, kind)) = apply_digit_mask(&digits, format_code) {
-                masked_cells.push((row, (column, format_code.clone()), text, kind));
+                masked_cells.push((row, column_format, text, kind));
             } else if number.fract() != 0.0 {
-                fraction_formats.insert((column, format_code.clone()));
+                fraction_formats.insert(column_format);
             }
         }
-        match value {
-            Data::Empty => {}
-            Data::String(text) if text.trim().is_empty() => {}
-            Data::String(text) if cells.rows.keys().next().is_some_and(|header| *header < row) => {
-                let shown_text = format.and_then(|it| apply_text_format(&text, &it.format_code));
-                cells
-                    .rows
-                    .entry(row)
-                    .or_default()
-                    .insert(column, Data::String(shown_text.unwrap_or(text)));
-            }
-            value => drop(cells.rows.entry(row).or_default().insert(column, value)),
-        }
+        cells.rows.entry(row).or_default().insert(column, value);
     }
     let header_row = cells.rows.keys().next().copied();
     cells.apply_fractions(fractions, code_columns);
@@ -298,6 +362,7 @@ fn requests_calculation(bytes: &[u8]) -> bool {
 fn find_uncalculated_formula(
     workbook: &mut Workbook,
     name: &str,
+    first_row: u32,
     has_placeholders: bool,
 ) -> Result<Option<(u32, u32)>> {
     let mut reader = workbook.worksheet_cells_reader(name)?;
@@ -309,7 +374,7 @@ fn find_uncalculated_formula(
             DataRef::String(text) => has_placeholders && text.is_empty(),
             _ => false,
         };
-        if cell.formula.is_some() && is_uncalculated {
+        if cell.formula.is_some() && is_uncalculated && cell.pos.0 >= first_row {
             return Ok(Some(cell.pos));
         }
     }
@@ -356,6 +421,9 @@ impl SheetCells {
 
     /// Returns the position of the first cell that it removes.
     fn remove_hidden_cells(&mut self, ranges: &HiddenRanges) -> Option<(u32, u32)> {
+        if ranges.hides_zeros {
+            self.blanked_positions.extend(&self.zero_positions);
+        }
         let mut first_position = None;
         self.rows.retain(|&row, row_cells| {
             row_cells.retain(|&column, _| {

@@ -12,6 +12,7 @@ use lockstep_ingest::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
 use super::sheet_cells::{CodeColumns, SheetOptions};
+use super::title::{KeyColumn, remove_csv_title};
 use super::workbook::{SheetLayout, SheetRejects, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -60,7 +61,8 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn read(path: &Path, options: &SourceOptions) -> Result<Self> {
+    /// Omits a title above the header of a table, and prints its rows.
+    pub fn read(path: &Path, options: &SourceOptions, key: KeyColumn) -> Result<Self> {
         let name = path.to_string_lossy().to_lowercase();
         let extension = name.trim_end_matches(".gz").rsplit('.').next().unwrap_or_default();
         let file_format = options.format.or(FileFormat::from_str(extension, true).ok());
@@ -89,16 +91,29 @@ impl Source {
             FileFormat::Csv => select_csv_format(delimiter),
             FileFormat::Tsv => select_csv_format(delimiter.or(Some(b'\t'))),
             FileFormat::Xlsx => {
-                return Self::convert_sheet(
+                let mut sheet_options = options.sheet_options.clone();
+                sheet_options.key = key;
+                let source = Self::convert_sheet(
                     select_csv_format(Some(b',')),
                     bytes.into(),
-                    options.sheet_options.clone(),
+                    sheet_options,
                     CodeColumns::default(),
                     &SheetRejects::default(),
-                );
+                )?;
+                let notes = source.sheet.iter().flat_map(|sheet| &sheet.title_notes);
+                notes.for_each(|note| println!("{note}"));
+                return Ok(source);
             }
         };
-        Ok(Self { bytes: bytes.into(), format, charset: options.encoding.clone(), sheet: None })
+        let charset = options.encoding.clone();
+        if let DocumentFormat::Csv { delimiter } | DocumentFormat::StrictCsv { delimiter } = format
+            && let Some((bytes, notes)) =
+                remove_csv_title(&bytes, charset.as_deref(), delimiter, &key)?
+        {
+            notes.iter().for_each(|note| println!("{note}"));
+            return Ok(Self { bytes: bytes.into(), format, charset: None, sheet: None });
+        }
+        Ok(Self { bytes: bytes.into(), format, charset, sheet: None })
     }
 
     fn convert_sheet(

@@ -28,6 +28,8 @@ pub(super) struct SheetLayout {
     pub code_columns: CodeColumns,
     /// [`SheetCells::padded_ids`].
     pub padded_ids: BTreeMap<u32, String>,
+    /// [`SheetCells::title_notes`].
+    pub title_notes: Vec<String>,
     /// [`SheetCells::formatted_columns`], each with its header cell.
     formatted_columns: Vec<(u32, String, Option<String>)>,
 }
@@ -166,7 +168,13 @@ pub(super) fn convert_sheet_to_csv(
     rejects: &SheetRejects,
 ) -> Result<(Vec<u8>, SheetLayout)> {
     let SheetCells {
-        mut rows, row_errors, formatted_columns, mut padded_decimals, padded_ids, ..
+        mut rows,
+        row_errors,
+        formatted_columns,
+        mut padded_decimals,
+        padded_ids,
+        title_notes,
+        ..
     } = read_cells(&workbook, &options, &code_columns)?;
     let formatted_columns =
         Vec::from_iter(formatted_columns.into_iter().filter_map(|(column, description)| {
@@ -178,7 +186,14 @@ pub(super) fn convert_sheet_to_csv(
 
     let (mut writer, mut layout) = (
         csv::Writer::from_writer(Vec::new()),
-        SheetLayout { workbook, options, code_columns, formatted_columns, ..Default::default() },
+        SheetLayout {
+            workbook,
+            options,
+            code_columns,
+            title_notes,
+            formatted_columns,
+            ..Default::default()
+        },
     );
     let rejects_suffixes =
         prepare_rejected_cells(&mut rows, &suffixes, rejects, &mut layout.escape_notes);

@@ -29,7 +29,7 @@ impl CharsetDecoder {
     }
 
     /// Whether decoding a complete file can change `bytes`, apart from marking invalid UTF-8.
-    pub(super) fn is_required(charset: Option<&str>, bytes: &[u8]) -> bool {
+    pub fn is_required(charset: Option<&str>, bytes: &[u8]) -> bool {
         charset.is_some() || Encoding::for_bom(bytes).is_some()
     }
 

@@ -111,7 +111,7 @@ async fn a_mapping_keeps_the_checks_of_the_header() -> Result<()> {
     let flags = "--index new --map Article=id";
     shop.assert_refused("Article;name\nA1;Pad\nArticle;name\n", flags, "repeats the header")
         .await?;
-    shop.assert_refused("Price list\nArticle;name\nA1;Pad\n", flags, "title above").await?;
+    shop.assert_refused("Price list\nPart;name\nA1;Pad\n", flags, "title above").await?;
     let settings = json!({"filterableAttributes": ["brand"]});
     shop.client.run_task(Method::PATCH, "/indexes/new/settings", &settings).await?;
     let other_case = format!("{flags} --map Marke=Brand");

@@ -101,8 +101,8 @@ async fn an_unpaired_quote_does_not_skip_the_valid_elements_of_an_array() -> Res
 }
 
 #[tokio::test]
-async fn a_title_of_two_lines_is_named_as_the_cause() -> Result<()> {
-    let content = "# Exported: 2025-11-08\n# Source: Brenner\nid,name\nA1,Pad\n";
+async fn a_title_of_two_lines_above_a_header_without_the_key_is_named_as_the_cause() -> Result<()> {
+    let content = "# Exported: 2025-11-08\n# Source: Brenner\nsku,name\nA1,Pad\n";
     Shop::start().await?.assert_refused(content, "--index new", "title above the header").await
 }
 

@@ -5,7 +5,7 @@ use rust_xlsxwriter::{Format, Workbook, Worksheet};
 use serde_json::json;
 
 use crate::import::Shop;
-use crate::import_workbooks::{build_formatted_workbook, build_workbook};
+use crate::import_workbooks::{build_formatted_workbook, build_workbook, replace_in_parts};
 
 const FLAGS: &str = "--index new --replace";
 
@@ -113,5 +113,75 @@ async fn hidden_sheets_and_empty_hidden_cells_need_no_option() -> Result<()> {
     assert_eq!(shop.list_values("new", "id").await?, json!(["A1"]));
     shop.import("a.xlsx", &workbook, "--index costs --sheet Costs").await?;
     assert_eq!(shop.list_values("costs", "id").await?, json!(["C1"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_zero_that_the_sheet_does_not_show_is_no_price() -> Result<()> {
+    let (shop, flags) = (Shop::start().await?, "--index parts --update");
+    let build_prices = |format_code| build_formatted_workbook(1, format_code, [0.0, 35.0]);
+    let without_zeros =
+        replace_in_parts(&build_prices("0.00")?, "<sheetView ", r#"<sheetView showZeros="0" "#)?;
+    let formats = ["0.00;-0.00;;@", "0.00;;", "#,###", r#"[=0]"";0.00"#, r#"# "EUR""#];
+    for workbook in formats.map(build_prices).into_iter().chain([Ok(without_zeros)]) {
+        let workbook = workbook?;
+        shop.assert_file_refused("a.xlsx", &workbook, flags, "first in row 2 column 2").await?;
+        shop.import("a.xlsx", &workbook, &format!("{flags} --hidden-cells skip")).await?;
+        assert_eq!(shop.list_values("parts", "price").await?, json!([10.5, 35]));
+    }
+    let workbook = build_prices(r#"#,##0.00;-#,##0.00;"on request""#)?;
+    shop.assert_file_refused("a.xlsx", &workbook, flags, "found `on request`").await?;
+    shop.import("a.xlsx", &workbook, FLAGS).await?;
+    assert_eq!(shop.list_values("new", "price").await?, json!(["on request", "35"]));
+    let accounting = r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)"#;
+    for format_code in [accounting, r"#,##0\ [$€-407];;\-\ [$€-407]", r#"0.00;;"0.00""#, "0;;0"]
+    {
+        shop.import("a.xlsx", build_prices(format_code)?, FLAGS).await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!([0, 35]), "{format_code}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_string_column_has_the_shown_text_and_an_amount_its_number() -> Result<()> {
+    let shop = Shop::start().await?;
+    for (format_code, expected_text, is_amount) in [
+        (r#""RS-"0.0"#, ["RS-12.5", "RS-1200.0"], false),
+        ("0%", ["1250%", "120000%"], true),
+        (r"#,##0.00\ [$€-407]", ["12.50 €", "1,200.00 €"], true),
+        (r#"0" pcs""#, ["12.5 pcs", "1200 pcs"], true),
+        (r#""R"0.00"#, ["R12.50", "R1200.00"], true),
+    ] {
+        let workbook = build_formatted_workbook(1, format_code, [12.5, 1200.0])?;
+        shop.import("a.xlsx", &workbook, &format!("{FLAGS} --map price=price:string")).await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!(expected_text));
+        shop.import("a.xlsx", &workbook, FLAGS).await?;
+        let expected = if is_amount { json!([12.5, 1200]) } else { json!(expected_text) };
+        assert_eq!(shop.list_values("new", "price").await?, expected, "{format_code}");
+    }
+    let workbook = build_formatted_workbook(0, r#""M"0.0"#, [12.5, 8.0])?;
+    shop.import("a.xlsx", workbook, "--index ids").await?;
+    assert_eq!(shop.list_values("ids", "id").await?, json!(["M12.5", "M8.0"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_date_is_recognized_by_the_section_or_the_id_of_its_format() -> Result<()> {
+    let shop = Shop::start().await?;
+    let workbook = build_workbook(|sheet| {
+        Ok(sheet.write_column_with_format(
+            1,
+            1,
+            [45717, 45718],
+            &Format::new().set_num_format_index(14),
+        )?)
+    })?;
+    let set_format_id =
+        |id| replace_in_parts(&workbook, r#"numFmtId="14""#, &format!(r#"numFmtId="{id}""#));
+    let conditional = build_formatted_workbook(1, r#"[=0]"";dd.mm.yyyy"#, [45717.0, 45718.0]);
+    for workbook in [27, 31, 57, 71].map(set_format_id).into_iter().chain([conditional]) {
+        shop.import("a.xlsx", workbook?, FLAGS).await?;
+        assert_eq!(shop.list_values("new", "price").await?, json!(["2025-03-01", "2025-03-02"]));
+    }
     Ok(())
 }

@@ -19,7 +19,7 @@ pub fn build_workbook(
 }
 
 /// Returns a workbook without compression.
-fn replace_in_parts(workbook: &[u8], old_text: &str, new_text: &str) -> Result<Vec<u8>> {
+pub fn replace_in_parts(workbook: &[u8], old_text: &str, new_text: &str) -> Result<Vec<u8>> {
     let mut archive = zip::ZipArchive::new(Cursor::new(workbook))?;
     let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
     let options =
@@ -500,7 +500,7 @@ async fn a_digit_mask_changes_no_type_or_sign_of_a_negative_number() -> Result<(
         ("000", 1.0, "", json!(["001", "-005"])),
         ("000;[Red]0000", 1.0, ":string", json!(["001", "-0005"])),
         ("000;(0)", 1.0, ":string", json!(["001", "-5"])),
-        ("00%", 1.0, ":string", json!(["1", "-5"])),
+        ("00%", 1.0, ":string", json!(["100%", "-500%"])),
     ] {
         let workbook = build_formatted_workbook(1, format_code, [first_price, -5.0])?;
         let flags = format!("--index new --replace --map price=price{suffix}");

@@ -22,6 +22,7 @@ mod import_dumps;
 mod import_equivalence;
 mod import_rejects;
 mod import_sheet_values;
+mod import_titles;
 mod import_workbooks;
 mod large_uploads;
 mod limits;

@@ -15,6 +15,13 @@ const PART_IDS: [&str; 6] = ["BR-2001", "W 712/52", "4006381333931", "0451", "BP
 const GROUPS: [&str; 3] = ["wipers", "turbochargers", "Öl; Filter, \"premium\""];
 /// The lists of the generated contracts. A filter on any other attribute would take them in pairs.
 const LISTS: [&str; 4] = ["north", "North", "12.1", "12.10"];
+/// Rows above the header, with as many cells as their author filled.
+const TITLES: [&[&[&str]]; 4] = [
+    &[],
+    &[&["Contract 2027; prices, net"]],
+    &[&["Northern Parts"], &[""], &["Valid from", "2027-02-01"], &[""]],
+    &[&["Customer ID", "4711", "", "Page 1"], &["Northern Parts\n1 Main Street"]],
+];
 const STORED_CENTS: u64 = 200_000;
 
 async fn start_shop() -> Result<Shop> {
@@ -143,10 +150,13 @@ fn damage_cell(random: &mut Random, rows: &mut [ContractRow], header: &mut [&str
     }
 }
 
-fn write_workbook(header: [&str; 6], rows: &[ContractRow]) -> Result<Vec<u8>> {
+fn write_workbook(title: &[&[&str]], header: [&str; 6], rows: &[ContractRow]) -> Result<Vec<u8>> {
     let (mut workbook, format) = (Workbook::new(), Format::new().set_num_format("#,##0.00"));
-    let sheet = workbook.add_worksheet().write_row(0, 0, header)?;
-    for (row_index, row) in (1..).zip(rows) {
+    let sheet = workbook.add_worksheet();
+    for (row_index, cells) in (0..).zip(title.iter().chain([&&header[..]])) {
+        sheet.write_row(row_index, 0, cells.iter().copied())?;
+    }
+    for (row_index, row) in (title.len() as u32 + 1..).zip(rows) {
         sheet.write_row(row_index, 0, &row.texts)?;
         for (column, amount) in (4..).zip(row.amounts) {
             let Some(amount) = amount else { continue };
@@ -168,7 +178,7 @@ fn generate_contract(random: &mut Random, list: &str) -> Result<Contract> {
         damage_cell(random, &mut rows, &mut header);
     }
     if random.sample_percent(15) {
-        let bytes = write_workbook(header, &rows)?;
+        let bytes = write_workbook(random.choose_item(&TITLES), header, &rows)?;
         let is_unambiguous = !is_damaged;
         return Ok(Contract { file_name: "contract.xlsx", bytes, expected_cents, is_unambiguous });
     }
@@ -179,9 +189,15 @@ fn generate_contract(random: &mut Random, list: &str) -> Result<Contract> {
     let factor_style = AmountStyle { has_currency: false, ..style };
     let preamble = random.choose_item(&["", "\u{feff}"]);
     let mut writer = csv::WriterBuilder::new()
+        .flexible(true)
         .delimiter(locale.delimiter)
         .terminator(random.choose_item(&[csv::Terminator::CRLF, csv::Terminator::Any(b'\n')]))
         .from_writer(preamble.as_bytes().to_vec());
+    let min_cell_count = random.choose_item(&[0, header.len()]);
+    for cells in random.choose_item(&TITLES) {
+        let padding = std::iter::repeat_n(&"", min_cell_count.saturating_sub(cells.len()));
+        writer.write_record(cells.iter().chain(padding))?;
+    }
     writer.write_record(header)?;
     for ContractRow { texts, amounts: [price, factor] } in &rows {
         let amounts = [(price, style), (factor, factor_style)].map(|(amount, style)| {
@@ -189,10 +205,12 @@ fn generate_contract(random: &mut Random, list: &str) -> Result<Contract> {
         });
         writer.write_record(texts.iter().chain(&amounts))?;
     }
-    // `1.049` and `1,049` have two readings unless another price shows the decimal mark.
+    // A plain `1.049` has two readings unless another price shows the decimal mark. The factors
+    // decide `1,049` and `1.049 €`.
     let prices = || rows.iter().filter_map(|row| row.amounts[0]);
     let has_two_readings = has_groups
-        && [".", ","].contains(&locale.group_separator)
+        && locale.group_separator == "."
+        && !has_currency
         && !has_zero_cents
         && prices().all(|cents| cents.is_multiple_of(100))
         && prices().any(|cents| cents >= 100_000);

@@ -72,7 +72,13 @@ impl AmbiguityCheck {
         let line = self.line;
         let quote_ambiguity = (self.quotes.as_mut())
             .and_then(|quotes| quotes.find_ambiguity(parser, line, is_complete, is_terminated));
-        let ambiguity = quote_ambiguity.or_else(|| {
+        let find_header = || {
+            let names = &header?.names;
+            let ambiguity = names.find_other_header(parser, self.totals.get_key_column()?, line)?;
+            // The splitter refuses that in strict mode too.
+            (!names.is_reordered_by(parser)).then_some(ambiguity)
+        };
+        let ambiguity = quote_ambiguity.or_else(find_header).or_else(|| {
             may_be_truncated.then(|| Ambiguity {
                 readings: format!(
                     "the last row, in line {line}, has no line break, so the feed is either \

@@ -36,7 +36,11 @@ impl CsvConverter {
             column.source_label
                 == if header.rules == CsvRules::Version2 { cell } else { cell.trim() }
         };
-        if column_count > 1 && pairs.clone().all(is_label) {
+        let is_header = match header.rules {
+            CsvRules::Version5 | CsvRules::Workbook => header.names.is_repeated_by(parser),
+            _ => column_count > 1 && pairs.clone().all(is_label),
+        };
+        if is_header {
             return reject("a row repeats the header");
         }
         self.output.clear();

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use super::repeated_header::ColumnNames;
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
-use crate::document::{DecimalMark, NumberSpelling, parse_number_spelling};
+use crate::document::{DecimalMark, NumberSpelling, is_json_number, parse_number_spelling};
 use crate::document::{SyntaxError, has_point_currency, parse_spelling_by_digits};
 use crate::limits::MAX_FIELD_PATH_BYTES;
 
@@ -49,6 +50,7 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) delimiter: u8,
     pub(super) skips_space: bool,
     pub(super) columns: Vec<Column>,
+    pub(super) names: Box<ColumnNames>,
     pub(super) rules: CsvRules,
     /// Whether a cell of any column proves a decimal comma.
     pub(super) has_decimal_comma: bool,
@@ -103,6 +105,7 @@ impl CsvHeader {
         Ok(Self {
             delimiter: parser.delimiter,
             skips_space: parser.skips_space,
+            names: Box::new(ColumnNames::new(parser.iterate_cells()?)),
             columns,
             rules,
             has_decimal_comma: false,
@@ -162,7 +165,7 @@ impl CsvHeader {
         if parser.get_cell_count() != self.columns.len() {
             return;
         }
-        let reads_text = matches!(self.rules, CsvRules::Version3 | CsvRules::Version4)
+        let reads_text = !matches!(self.rules, CsvRules::Version2 | CsvRules::Workbook)
             && self.delimiter == b','
             && !self.has_decimal_point;
         let pairs = self.columns.iter_mut().zip(parser.iterate_cell_bytes());
@@ -199,7 +202,7 @@ impl CsvHeader {
     pub(super) fn has_default_point(&self) -> bool {
         let is_point_format = match self.rules {
             CsvRules::Version2 => true,
-            CsvRules::Version3 | CsvRules::Version4 => {
+            CsvRules::Version3 | CsvRules::Version4 | CsvRules::Version5 => {
                 self.delimiter == b',' && !self.has_text_decimal_comma
             }
             CsvRules::Workbook => false,
@@ -213,10 +216,24 @@ impl CsvHeader {
         marks: DecimalMarks,
         text: &str,
     ) -> Option<DecimalMark> {
-        let has_point = marks.has_point
-            || (self.has_default_point() && !text.contains(','))
-            || (!self.has_decimal_comma && has_point_currency(text));
-        match (has_point, marks.has_comma) {
+        let (mut has_point, mut has_comma) = (marks.has_point, marks.has_comma);
+        has_point |= !self.has_decimal_comma && has_point_currency(text);
+        match self.rules {
+            CsvRules::Version2 | CsvRules::Version3 | CsvRules::Version4 => {
+                has_point |= self.has_default_point() && !text.contains(',');
+            }
+            // A program writes this spelling in any locale.
+            _ if is_json_number(text.trim()) => has_point |= self.has_default_point(),
+            // Another column can show that a separator groups thousands, but not that `150.000 ₫` is 150.
+            _ if text.contains(',') => {
+                has_point |= self.has_decimal_point && !self.has_decimal_comma
+            }
+            _ => {
+                has_comma |=
+                    self.has_decimal_comma && !self.has_decimal_point && !has_point_currency(text);
+            }
+        }
+        match (has_point, has_comma) {
             (true, false) => Some(DecimalMark::Point),
             (false, true) => Some(DecimalMark::Comma),
             _ => None,
@@ -233,7 +250,7 @@ impl CsvRules {
     pub(super) fn parse_number(self, text: &str) -> Option<NumberSpelling> {
         match self {
             Self::Version2 => parse_number_spelling(text),
-            Self::Version3 | Self::Version4 | Self::Workbook => {
+            Self::Version3 | Self::Version4 | Self::Version5 | Self::Workbook => {
                 parse_spelling_by_digits(text).or_else(|| parse_accounting_zero(text))
             }
         }

@@ -5,8 +5,9 @@
 //!
 //! | The file has | First reading | Second reading |
 //! | --- | --- | --- |
-//! | A quoted cell whose lines each have enough delimiters for a row, if it ends in a digit or a delimiter, or has three lines and is no prose. Prose has a space after each delimiter, unlike the rest of its row | One cell | Rows with a stray quote, an inch mark or a ditto mark |
+//! | A quoted cell whose lines each have enough delimiters for a row, unless it is prose. Prose has a space after each delimiter, unlike the rest of its row | One cell | Rows with a stray quote, an inch mark or a ditto mark |
 //! | An unpaired closing quote, as in `Type A"`, below a quoted cell of its column that ends in a digit | Rows | One cell with an unescaped inch mark |
+//! | A row whose id is the name of a column, or whose other cells are the names in another order | A document | The header of a second table |
 //! | A cell such as `="00123"` | That text | The formula for `00123` |
 //! | With `deleteMissing`, a last row without a line break | A complete feed | A truncated one |
 //! | A last row of column sums, whose id has a word such as `Total` or is the only one with a space | A document | Totals |
@@ -20,6 +21,7 @@ mod converter;
 mod header;
 mod legacy_checks;
 mod quote_checks;
+mod repeated_header;
 mod respelling;
 mod row_checks;
 mod row_parser;
@@ -49,18 +51,22 @@ pub enum CsvRules {
     Version3,
     /// Version 3 without `legacy_checks`.
     Version4,
-    /// Version 4 for a converted sheet, whose delimiter and quotes do not come from its author.
+    /// Other columns can make `1,500` and `1.500 €` thousands, and never a fraction. A repeated
+    /// header may have another spelling.
+    Version5,
+    /// The newest version for a converted sheet, whose delimiter and quotes do not come from its author.
     Workbook,
 }
 
 impl CsvRules {
-    pub const NEWEST: Self = Self::Version4;
+    pub const NEWEST: Self = Self::Version5;
 
     pub fn select_for_version(engine_version: u32) -> Self {
         match engine_version {
             ..=2 => Self::Version2,
             3 => Self::Version3,
-            4.. => Self::Version4,
+            4 => Self::Version4,
+            5.. => Self::Version5,
         }
     }
 }
@@ -167,6 +173,8 @@ impl CsvSplitter {
             }
             if !self.is_streaming {
                 header.record_decimal_marks(&self.parser, &[]);
+            } else if header.names.is_reordered_by(&self.parser) {
+                return reject("a row repeats the header in another order");
             }
             return Ok(Token::Record(length));
         }

@@ -83,6 +83,11 @@ impl TotalsCheck {
         }
     }
 
+    /// `None` before the first row.
+    pub fn get_key_column(&self) -> Option<usize> {
+        self.key_column
+    }
+
     pub fn find_ambiguity(&self) -> Option<Ambiguity> {
         self.ambiguity.clone()
     }

@@ -1,0 +1,67 @@
+//! `lockstep import` reads the table below a title.
+
+use anyhow::Result;
+use rust_xlsxwriter::{Format, Formula, Workbook};
+use serde_json::json;
+
+use crate::import::Shop;
+
+const TABLE: &str = "ID;Name;Price\nA1;Pad;34,90\nA2;Filter;8,25\n";
+
+#[tokio::test]
+async fn a_title_changes_no_document() -> Result<()> {
+    let shop = Shop::start().await?;
+    let titles = [
+        "Northern Parts;;\nValid from;2027-02-01;\n;;\n",
+        "Price list 2027, February\n\n",
+        "\"Northern Parts\n1 Main St.; Leeds\";;Page 1\n",
+        "sep=;\nPrices by part ID\n",
+        "Teil;Name;Preis\n",
+    ];
+    for (index, title) in titles.into_iter().enumerate() {
+        let file = format!("{title}{TABLE}");
+        let utf16 = format!("\u{feff}{file}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let files =
+            [file.replace('\n', "\r\n"), file.replace('\n', "\r"), format!("\u{feff}{file}")];
+        for content in files.map(String::into_bytes).into_iter().chain([utf16]) {
+            shop.store_documents("parts", json!([{"id": "A1", "name": "", "price": 1}])).await?;
+            let output = shop.import("a.csv", &content, "--index parts --update").await?;
+            assert!(output.contains(" above the header: "), "{output}");
+            assert_eq!(shop.list_values("parts", "price").await?, json!([34.9, 8.25]), "{title}");
+            shop.import("a.csv", &content, &format!("--index new{index}")).await?;
+            assert_eq!(shop.list_values(&format!("new{index}"), "ID").await?, json!(["A1", "A2"]));
+        }
+    }
+    let file = "Valid from,2027-02-01\n\nArticle,price\nA1,5\nA2,x\n";
+    shop.assert_refused(file, "--index parts --update --map Article=id", "line 5: ").await
+}
+
+#[tokio::test]
+async fn a_title_that_may_be_a_record_or_the_header_is_refused() -> Result<()> {
+    let shop = Shop::start().await?;
+    let sorted = "A1;Pad;34,90\nid;name;price\nA2;Filter;8,25\n";
+    shop.assert_refused(sorted, "--index parts --update", "line 1 is either a title").await?;
+    let file = "Customer ID;4711\nid;price\nA1;5\nA2;7\n";
+    shop.assert_refused(file, "--index new", "either line 1 or line 2 can be the header").await?;
+    shop.import("a.csv", file, "--index new --primary-key id").await?;
+    shop.import("a.csv", "id;name\nA3;Badge ID\nA4;Pad\n", "--index other").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["A1", "A2"]));
+    assert_eq!(shop.list_values("other", "id").await?, json!(["A3", "A4"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_title_of_a_sheet_is_skipped_with_its_formulas_and_merged_cells() -> Result<()> {
+    let (shop, mut workbook) = (Shop::start().await?, Workbook::new());
+    let sheet = workbook.add_worksheet();
+    sheet.merge_range(0, 0, 0, 3, "Northern Parts", &Format::new())?;
+    sheet.write(1, 0, "Valid from")?.write(1, 4, Formula::new("TODAY()"))?;
+    sheet.write_row(3, 1, ["Article", "price"])?.write_column(4, 1, ["A1", "A2"])?;
+    sheet.write_column(4, 2, [34.9, 8.25])?;
+    let flags = "--index new --map Article=id";
+    let output = shop.import("a.xlsx", workbook.save_to_buffer()?, flags).await?;
+    assert!(output.contains("Skipped row 1 above the header: Northern Parts"), "{output}");
+    let expected = json!([{"id": "A1", "price": 34.9}, {"id": "A2", "price": 8.25}]);
+    assert_eq!(shop.list_documents("new").await?, expected);
+    Ok(())
+}

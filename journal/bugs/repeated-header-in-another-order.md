@@ -1,0 +1,15 @@
+# A second header in another order swapped two columns
+
+**Found by** an independent model tester of suppliers' files.
+
+**How it showed.** Of two concatenated files, the second stored its stock levels as prices, and its header became the part `id`.
+
+**Cause.** The check compared each cell with the exact label of its own column.
+
+**Fix.** `repeated_header.rs` compares names without case, separators and types. A header in the same order is one invalid row, from cluster version 5 also in a
+logged task. One in another order refuses the file at admission, also with `--skip-invalid`, because the rows below it are swapped. A row with only some of the
+names, such as `id,Bestand,Preis`, has two readings. A row that merely has names in its cells, as `A1,Sale,New` below `id,sale,new` does, is a document.
+
+**Test.** `the_header_of_a_second_file_is_no_document`.
+
+**Limit.** A second header without any name of the first is a row like any other, unless a typed column refuses it.

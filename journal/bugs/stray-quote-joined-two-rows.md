@@ -1,0 +1,17 @@
+# A stray quote joined two rows, and prose in several lines was refused
+
+**Found by** an independent model tester of suppliers' files.
+
+**How it showed.** `A8,"Heavy duty clamp,90` above `A9,Hose 12 in",100` became one row: A8 got the price of A9, and a full feed deleted A9.
+The same tester saw 12 of 350 valid files with multi-line cells refused, and left no such file.
+
+**Cause.** `may_join_rows` let the last character of a cell decide. A cell of two lines was rows only if it ended in a digit, and then also if it was prose.
+
+**Fix.** The delimiters decide. A cell whose lines can be rows is refused unless each delimiter has a space after it, whatever it ends with. A cell of two lines
+whose last has too many cells, as `S,M,L,XL` has, stays one cell unless it ends in a digit. This is a check at admission, so logged tasks are unchanged.
+
+**Tests.** `no_stray_quote_joins_the_rows_of_a_writer_that_escapes_nothing` and `a_valid_file_with_prose_in_several_lines_is_accepted`. The model of
+`a_valid_file_is_refused_exactly_if_a_row_also_reads_as_several` had the old rule, and has the new one.
+
+**Cost.** A valid cell such as `Wheel bolt⏎Golf,Polo` in a file of two columns now needs `csvMode=strict`. In return, `A,"Hose⏎B, Pipe 1/2"` is read as one
+row, because its bytes are those of ordinary prose.
