@@ -13,5 +13,4 @@ exclusions* decide would still leak when both rules have some. So the exclusions
 those of a key and its token already do. The filter still comes from the most specific rule, as in Meilisearch.
 
 A key that excludes `versionAttribute` now gets 403 for writes with a version. The receiving node checks its own
-applied settings, so that no logged task changes its result. A write that arrives before that node has applied
-the setting is still accepted.
+applied settings, so that no logged task changes its result.

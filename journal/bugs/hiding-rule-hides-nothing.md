@@ -10,6 +10,6 @@
 
 Failing the task instead was rejected. Rules and settings can be on different shards, which do not see each other's outcomes within a batch, so replicas could disagree. Evaluating the filter on the stored documents would scan the index.
 
-**Tests.** The last two of `hidden_data` in `tests/search`.
+**Tests.** `search_rules::no_write_leaves_a_hiding_rule_without_its_attribute` in `tests/api`, and the two of `hidden_data` in `tests/search` that name a hiding filter.
 
 **Cost.** A hiding filter's conditions are checked one by one, in place of the validation.

@@ -6,7 +6,6 @@
 | --- | --- | --- |
 | A weight on `offers.price < 10` ranked the parts that another shop buys cheaply first. Hiding read those offers too | The filters of actions were resolved without the token | They pass the resolver of the request's own filter, with the same visible elements |
 | A facet, facet search, sort or ranking rule on `offers` itself showed its strings and numbers | Only paths with a dot were restricted | `Restrictions::get_unreadable` excludes the array's own path wherever values are read |
-| A lookup by id showed whether a value of an excluded primary key exists | No check | It gets 400 |
 
 Emptying that field for every element condition was rejected: `price.{currency = EUR}` would then lose the sort by `price` beside it.
 

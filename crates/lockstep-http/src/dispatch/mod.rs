@@ -1,6 +1,7 @@
 //! The steps that every request passes: CORS, routing, authorization, validation and logging.
 
 mod forwarded;
+pub(crate) mod published_settings;
 mod router;
 pub(crate) mod write_checks;
 
@@ -244,7 +245,9 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     }
     if changes_cluster(route) {
         write_checks::refuse_preconditions(request)?;
-        write_checks::refuse_excluded_version(api, request, &access)?;
+        if access.has_exclusions() {
+            write_checks::refuse_excluded_attributes(api, request, &access).boxed().await?;
+        }
         write_checks::refuse_price_index(api, &request.index_uid, &access)?;
     }
     if route.registers_task {

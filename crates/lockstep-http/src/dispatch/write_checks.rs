@@ -3,6 +3,7 @@
 use hyper::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use lockstep_types::ErrorCode;
 
+use super::published_settings::{has_unapplied_settings, wait_for_settings};
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::read::build_unavailable_error;
@@ -22,28 +23,41 @@ pub(super) fn refuse_preconditions(request: &Request) -> ApiResult<()> {
     }
 }
 
-/// The outcome of a write with a version shows whether the stored version is higher.
-pub(super) fn refuse_excluded_version(
+/// The outcome of a write with a version shows whether the stored version is higher, and that of a
+/// write with ids whether they exist.
+pub(super) async fn refuse_excluded_attributes(
     api: &Api,
-    request: &Request,
+    request: &mut Request,
     access: &Access,
 ) -> ApiResult<()> {
-    let has_version = request.route.action == Some(Action::DocumentsAdd)
-        || request.query.get_text("version").is_some();
-    if !has_version || !access.has_exclusions() {
+    let Request { route, index_uid, query, .. } = &*request;
+    let (excluded, is_upload) =
+        (access.get_excluded_attributes(), route.action == Some(Action::DocumentsAdd));
+    let has_version = is_upload || query.get_text("version").is_some();
+    let has_ids =
+        is_upload || ["{documentId}", "/delete-batch"].iter().any(|it| route.path.ends_with(it));
+    if excluded.is_empty() || !(has_version || has_ids) {
         return Ok(());
     }
-    let state = api.engine.get_version().ok_or_else(build_unavailable_error)?;
-    let index = state.get_index(&request.index_uid).ok();
-    match index.and_then(|index| index.settings().version_attribute.as_deref()) {
-        Some(attribute) if access.get_excluded_attributes().contains(attribute) => Err(api_error!(
-            ErrorCode::InvalidApiKey,
-            "The provided API key excludes the `versionAttribute` of the index `{}`, which the \
-             outcome of this write would reveal.",
-            request.index_uid
-        )),
-        _ => Ok(()),
+    if !wait_for_settings(api, || has_unapplied_settings(api, index_uid)).await? {
+        return Err(build_unavailable_error());
     }
+    let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
+    let Ok(index) = version.get_index(index_uid) else { return Ok(()) };
+    let version_attribute = index.settings().version_attribute.as_deref().filter(|_| has_version);
+    for (name, attribute) in [
+        ("`versionAttribute`", version_attribute),
+        ("primary key", index.primary_key().filter(|_| has_ids)),
+    ] {
+        if attribute.is_some_and(|it| excluded.contains(it)) {
+            return Err(api_error!(
+                ErrorCode::InvalidApiKey,
+                "The provided API key excludes the {name} of the index `{index_uid}`, which the \
+                 outcome of this write would reveal."
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The outcome of a write to a price index shows whether the rows of other lists match it.

@@ -6,7 +6,7 @@ use lockstep_cluster::TaskRequest;
 use lockstep_index::IndexView;
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::TaskOperation;
-use lockstep_types::{ErrorCode, IndexOperation, IndexSwap, ShardId};
+use lockstep_types::{ErrorCode, IndexOperation, IndexSwap, RULES_INDEX_UID, ShardId};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::json;
@@ -14,6 +14,7 @@ use serde_json::json;
 use super::shards::{check_index_shards, describe_placement};
 use crate::Api;
 use crate::auth::Access;
+use crate::dispatch::published_settings::check_published_settings;
 use crate::dispatch::write_checks::refuse_price_index;
 use crate::parameters::Pagination;
 use crate::request::{ReadContext, ReadPlan, Request};
@@ -169,6 +170,20 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
         swaps.push(IndexSwap { indexes: pair.into(), rename: rename.unwrap_or(false) });
     }
     let details = json!({"swaps": swaps});
-    let operation = IndexOperation::SwapIndexes { swaps };
-    submit_task(api, request, TaskOperation::Index(operation), None, details).await
+    let uids = Vec::from_iter(seen_uids.iter().map(String::as_str).chain([RULES_INDEX_UID]));
+    let check = || check_swapped_settings(api, &swaps);
+    let validation_error = check_published_settings(api, &uids, check).await.err();
+    let operation = TaskOperation::Index(IndexOperation::SwapIndexes { swaps });
+    let task = TaskRequest { validation_error, ..TaskRequest::new(operation) };
+    submit_request(api, request, task, None, details).await
+}
+
+/// Fails if a hiding action names an index whose replacement cannot evaluate its filter.
+fn check_swapped_settings(api: &Api, swaps: &[IndexSwap]) -> ApiResult<()> {
+    let Some(version) = api.engine.get_version() else { return Ok(()) };
+    let pairs = swaps.iter().map(|swap| &swap.indexes);
+    pairs.flat_map(|(left, right)| [(left, right), (right, left)]).try_for_each(|(uid, other)| {
+        let Ok(other) = version.get_index(other) else { return Ok(()) };
+        version.check_hiding_settings((uid, other.settings()), false, ErrorCode::InvalidSwapIndexes)
+    })
 }

@@ -1,25 +1,20 @@
 //! Index settings, as a whole and one at a time.
 
-use std::time::{Duration, Instant};
-
 use lockstep_cluster::TaskRequest;
 use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch};
-use lockstep_tasks::{TaskOperation, TaskState, TaskType};
-use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
+use lockstep_tasks::TaskOperation;
+use lockstep_types::{ErrorCode, IndexOperation, RULES_INDEX_UID, TaskUid};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::config::MAX_SETTINGS_BODY_BYTES;
+use crate::dispatch::published_settings::{check_published_settings, has_queued_settings};
 use crate::request::body::parse_json;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, serialize_json};
 use crate::write::submit_request;
-
-/// How long the check of synonyms waits for earlier writes that may change its result.
-const EARLIER_SETTINGS_TIMEOUT: Duration = Duration::from_secs(1);
-const EARLIER_SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns the path, relative to the index, of the camelCase setting `name` or of all settings.
 pub(super) fn build_settings_path(name: Option<&str>) -> String {
@@ -79,13 +74,16 @@ async fn submit_patch(
         index_uid: request.index_uid.clone(),
         allow_index_creation: access.allows_action(Action::IndexesCreate),
     };
+    let details = patch.to_json();
     let validation_error = match patch.check_list_lengths() {
-        Ok(()) => check_synonyms(api, &request.index_uid, &patch).await.err(),
+        Ok(()) => {
+            let check = || check_patch(api, &request.index_uid, (&patch, &details));
+            check_published_settings(api, &[&request.index_uid, RULES_INDEX_UID], check).await.err()
+        }
         Err(error) => Some(error),
     };
     let (version_attribute, first_unapplied_uid) =
         read_settings(api, &request.index_uid, |settings| settings.version_attribute.clone());
-    let details = patch.to_json();
     let task = TaskRequest {
         changes_version_attribute: details.get("versionAttribute").is_some_and(|name| {
             name.as_str() != version_attribute.as_deref()
@@ -110,49 +108,27 @@ fn read_settings<T>(api: &Api, index_uid: &str, read: impl FnOnce(&Settings) -> 
     (read(settings), position.map_or(0, |position| position.task_uid + 1))
 }
 
-/// Refuses a synonym only under settings that reflect every acknowledged write. Accepts it if those
-/// are not published within [`EARLIER_SETTINGS_TIMEOUT`].
-async fn check_synonyms(api: &Api, index_uid: &str, patch: &SettingsPatch) -> ApiResult<()> {
-    let check_patch = || read_settings(api, index_uid, |settings| patch.check_synonyms(settings)).0;
-    if check_patch().is_ok() {
+/// Checks `patch` against the published settings and search rules. `details` is its JSON.
+fn check_patch(
+    api: &Api,
+    index_uid: &str,
+    (patch, details): (&SettingsPatch, &Value),
+) -> ApiResult<()> {
+    read_settings(api, index_uid, |settings| patch.check_synonyms(settings)).0?;
+    let changes_filters =
+        ["filterableAttributes", "elementAttributes"].iter().any(|it| details.get(it).is_some());
+    let version =
+        api.engine.get_version().filter(|it| changes_filters && it.get_search_rules().is_some());
+    let Some(version) = version else { return Ok(()) };
+    // The task reports a patch that does not apply.
+    let (Ok(new), _) = read_settings(api, index_uid, |old| patch.apply_to(old)) else {
         return Ok(());
-    }
-    if !api.pass_read_barrier().await {
-        let message = "The write was not registered: no majority confirmed the settings against \
-                       which `synonyms` is checked.";
-        return Err(ApiError::new(ErrorCode::NoQuorum, message));
-    }
-    let deadline = Instant::now() + EARLIER_SETTINGS_TIMEOUT;
-    while has_unpublished_settings(api, index_uid) {
-        if Instant::now() >= deadline {
-            return Ok(());
-        }
-        tokio::time::sleep(EARLIER_SETTINGS_POLL_INTERVAL).await;
-    }
-    check_patch()
-}
-
-fn may_change_settings(task_type: TaskType) -> bool {
-    !matches!(task_type, TaskType::DocumentAdditionOrUpdate | TaskType::DocumentDeletion)
-}
-
-fn has_queued_settings(state: &TaskState, index_uid: &str) -> bool {
-    state.queued_writes().any(|write| {
-        may_change_settings(write.task_type) && write.index_uids.iter().any(|uid| uid == index_uid)
-    })
-}
-
-/// Whether a queued write or a registered task may change the published settings.
-fn has_unpublished_settings(api: &Api, index_uid: &str) -> bool {
-    let ((), first_uid) = read_settings(api, index_uid, |_| ());
-    api.node.read_state(|state| {
-        let tasks = state.get_replay_tasks_from(first_uid);
-        has_queued_settings(state, index_uid)
-            || tasks.filter_map(|task| task.operation.as_ref()).any(|operation| {
-                operation.list_index_uids().contains(&index_uid)
-                    && may_change_settings(TaskOperation::Index(operation.clone()).task_type())
-            })
-    })
+    };
+    version.check_hiding_settings(
+        (index_uid, &new),
+        true,
+        ErrorCode::InvalidSettingsFilterableAttributes,
+    )
 }
 
 /// Whether a write that precedes this request may change the settings that this node has published.

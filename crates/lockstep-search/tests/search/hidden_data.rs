@@ -282,3 +282,22 @@ fn no_change_may_leave_a_hiding_filter_without_its_attributes() {
         assert_eq!(version.check_rule_patch("new", &patch).is_ok(), is_accepted, "{rule}");
     }
 }
+
+/// A document without `name` has another title, and the index has other terms for a title.
+#[test]
+#[should_panic(expected = "the scores differ")]
+fn no_score_shows_that_a_document_has_an_excluded_title() {
+    let documents = json!([
+        {"id": 1, "name": "secret", "label": "brake pad set"},
+        {"id": 2, "label": "brake pad set"},
+    ]);
+    let (engine, mut restrictions) =
+        (TestEngine::with_index(json!({}), documents), Restrictions::default());
+    restrictions.exclude_attributes(["name".to_owned()].into());
+    let mut request =
+        SearchRequest::from_json(br#"{"q": "brake", "showRankingScore": true}"#).unwrap();
+    request.apply_restrictions(restrictions).unwrap();
+    let hits = &engine.run_parsed_search(&request).unwrap()["hits"];
+    assert_eq!(hits.as_array().unwrap().len(), 2);
+    assert_eq!(hits[0]["_rankingScore"], hits[1]["_rankingScore"], "the scores differ");
+}

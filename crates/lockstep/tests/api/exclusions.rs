@@ -263,3 +263,55 @@ async fn a_key_that_excludes_the_version_cannot_compare_with_it() -> Result<()> 
     }
     Ok(())
 }
+
+async fn create_excluding_key(master: &Client, pattern: &str) -> Result<Value> {
+    let definition = json!({
+        "actions": ["*"], "indexes": ["*"], "excludeAttributes": [pattern], "expiresAt": null,
+    });
+    master.send_json(Method::POST, "/keys", &definition).await?.into_success()
+}
+
+#[tokio::test]
+async fn an_acknowledged_version_attribute_refuses_the_next_write_on_every_node() -> Result<()> {
+    let (cluster, master) = start_cluster(3, &[]).await?;
+    let key = create_excluding_key(&master, "secret").await?;
+    for round in 0..12 {
+        let client = replace_credential(&cluster.get_client(round % 3), key["key"].as_str())?;
+        let (path, settings) =
+            (format!("/indexes/parts{round}"), json!({"versionAttribute": "secret"}));
+        master.submit_task(Method::PATCH, &format!("{path}/settings"), &settings).await?;
+        let row = json!([{"id": 1, "secret": 15}]);
+        let response = client.send_json(Method::POST, &format!("{path}/documents"), &row).await?;
+        // A node that is slow to apply the setting refuses the write as unavailable.
+        assert!([403, 503].contains(&response.status), "round {round}: {}", response.status);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_key_that_excludes_the_primary_key_cannot_name_an_id() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    master.run_task(Method::POST, DOCUMENTS_PATH, &json!([{"id": 1, "name": "pad"}])).await?;
+    let client =
+        replace_credential(&master, create_excluding_key(&master, "id").await?["key"].as_str())?;
+    assert_eq!(client.get_json(DOCUMENTS_PATH).await?["results"], json!([{"name": "pad"}]));
+    for id in [1, 2] {
+        for suffix in [format!("/{id}"), format!("?ids={id}")] {
+            assert_eq!(
+                client.get(&format!("{DOCUMENTS_PATH}{suffix}")).await?.status,
+                400,
+                "{suffix}"
+            );
+        }
+        for (method, suffix, body) in [
+            (Method::PUT, "?skipCreation=true".to_owned(), json!([{"id": id}])),
+            (Method::POST, "/delete-batch".to_owned(), json!([id])),
+            (Method::DELETE, format!("/{id}"), json!({})),
+        ] {
+            let response =
+                client.send_json(method, &format!("{DOCUMENTS_PATH}{suffix}"), &body).await?;
+            assert_error(&response, 403, "invalid_api_key");
+        }
+    }
+    Ok(())
+}

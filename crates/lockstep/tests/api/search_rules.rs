@@ -142,3 +142,36 @@ async fn with_shards_a_window_opens_by_itself_and_a_partitioned_index_only_hides
     assert_eq!(search_ids(&client, "/indexes/offers/search").await?, [1, 2, 3]);
     Ok(())
 }
+
+#[tokio::test]
+async fn no_write_leaves_a_hiding_rule_without_its_attribute() -> Result<()> {
+    const SETTINGS_PATH: &str = "/indexes/parts/settings";
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let documents = json!([{"id": 1}, {"id": 2, "recalled": true}]);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &documents).await?;
+    client.run_task(Method::POST, "/indexes/parts_new/documents", &documents).await?;
+    let action = json!({"weight": 0, "filter": "recalled = true", "indexUid": "parts"});
+    let rule = json!({"actions": {"scale": [action]}});
+    let response = client.send_json(Method::PATCH, RULE_PATH, &rule).await?;
+    assert_error(&response, 400, "invalid_dynamic_search_rule_actions");
+
+    // The rule does not wait for the task of the setting.
+    let settings = json!({"filterableAttributes": ["recalled"]});
+    client.submit_task(Method::PATCH, SETTINGS_PATH, &settings).await?;
+    client.run_task(Method::PATCH, RULE_PATH, &rule).await?;
+    let (reset, swap) =
+        (json!({"filterableAttributes": null}), json!([{"indexes": ["parts_new", "parts"]}]));
+    let response = client.send_json(Method::PATCH, SETTINGS_PATH, &reset).await?;
+    assert_error(&response, 400, "invalid_settings_filterable_attributes");
+    let response = client.send_json(Method::POST, "/swap-indexes", &swap).await?;
+    assert_error(&response, 400, "invalid_swap_indexes");
+
+    client.run_task(Method::PATCH, "/indexes/parts_new/settings", &settings).await?;
+    client.run_task(Method::POST, "/swap-indexes", &swap).await?;
+    assert_eq!(search_ids(&client, SEARCH_PATH).await?, [1]);
+    client.run_task(Method::PATCH, RULE_PATH, &json!({"active": false})).await?;
+    client.run_task(Method::PATCH, SETTINGS_PATH, &reset).await?;
+    let response = client.send_json(Method::PATCH, RULE_PATH, &json!({"active": true})).await?;
+    assert_error(&response, 400, "invalid_dynamic_search_rule_actions");
+    Ok(())
+}
