@@ -71,18 +71,19 @@ fn revert_task(mut task: Task, status: TaskStatus) -> Task {
 }
 
 impl TaskStream {
-    /// Returns `None` if the stream may have missed a task that the history has pruned.
-    fn read_events(&mut self, state: &TaskState, max_backlog: u64) -> Option<Vec<Task>> {
+    /// Returns `None` if the history has pruned or deleted a task that the stream has not sent.
+    fn read_events(&mut self, state: &TaskState) -> Option<Vec<Task>> {
         self.next_uids = self.next_uids.map(|uid| state.skip_recovered_tasks(uid));
         let ends = read_stage_ends(state);
-        if ends[2].saturating_sub(self.next_uids[2]) > max_backlog {
-            return None;
-        }
         let (mut limit, mut events) = (TaskUid::MAX, Vec::new());
         let statuses = [Some(TaskStatus::Enqueued), Some(TaskStatus::Processing), None];
         for ((next_uid, end), status) in self.next_uids.iter_mut().zip(ends).zip(statuses) {
             limit = limit.min(end).min(*next_uid + MAX_READ_TASK_COUNT).max(*next_uid);
-            let tasks = state.iterate_tasks(*next_uid..limit).filter(|it| self.filter.matches(it));
+            let tasks = Vec::from_iter(state.iterate_tasks(*next_uid..limit));
+            if (tasks.len() as u64) < limit - *next_uid {
+                return None;
+            }
+            let tasks = tasks.into_iter().filter(|it| self.filter.matches(it));
             events.extend(tasks.map(|task| match status {
                 Some(status) => revert_task(task, status),
                 None => task,
@@ -110,12 +111,11 @@ impl TaskStream {
     /// Returns events or a heartbeat, or `None` to end the stream.
     async fn read_chunk(&mut self, api: &Api) -> Option<Bytes> {
         let heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
-        let max_backlog = api.node.config().max_task_history.max(MAX_READ_TASK_COUNT);
         let mut applied = api.node.consensus().watch_applied();
         while !api.is_shutting_down() {
             applied.mark_unchanged();
             let old_uids = self.next_uids;
-            let events = api.node.read_state(|state| self.read_events(state, max_backlog))?;
+            let events = api.node.read_state(|state| self.read_events(state))?;
             api.authenticator.check_validity(&self.credential).ok()?;
             if !events.is_empty() {
                 return Some(self.encode_events(&events));

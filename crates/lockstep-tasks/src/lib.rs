@@ -38,7 +38,8 @@ pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};
 pub use retention::{MemberRetention, PayloadStatus, Retention};
 pub use shards::build_shard_unavailable_error;
 pub use state::{
-    FAULT_TOLERANT_MEMBER_COUNT, RecoveredBatch, SHARDS_VERSION, SplitBlocker, TaskState,
+    FAULT_TOLERANT_MEMBER_COUNT, RecoveredBatch, SHARDS_VERSION, SplitBlocker, TERMS_PER_EPOCH,
+    TaskState,
 };
 pub use state::{FLAG_WEBHOOK_ID, Webhook, WebhookChange};
 pub use table::{DecodeError, RecordChange};

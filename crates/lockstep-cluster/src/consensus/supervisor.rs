@@ -18,9 +18,9 @@ use super::types::{RaftInstant, RaftMetrics};
 use super::{ClusterView, Role};
 use crate::RaftConfig;
 
-/// A log id holds only a term and an index. A disk that is trusted wrongly therefore skips at least
-/// this many terms, so that the entries of a forked history differ from those that it has lost.
-const MIN_SKIPPED_TERM_COUNT: u64 = 1_000_000;
+/// A log id holds only a term and an index. A trusted disk therefore takes a random one of this many
+/// terms, so that the entries of a forked history differ from those that it has lost.
+const TERM_CHOICE_COUNT: u64 = 1_000_000;
 
 enum StopReason {
     /// The node's disk was rolled back, so its id is no longer valid.
@@ -155,8 +155,8 @@ impl Supervisor {
 
     async fn trust_disk(&self) {
         let log = &self.context.stores.log;
-        let random_count = self.context.runtime.random.generate_u64() % MIN_SKIPPED_TERM_COUNT;
-        let skipped_count = MIN_SKIPPED_TERM_COUNT + random_count;
+        let random_count = self.context.runtime.random.generate_u64() % TERM_CHOICE_COUNT;
+        let skipped_count = lockstep_tasks::TERMS_PER_EPOCH + random_count;
         log.update_log(|log| raise_term(log, log.header.get_term() + skipped_count)).await;
         log.mark_verified("an operator trusts it");
     }

@@ -1,5 +1,7 @@
 //! The opaque position that a consumer passes from one page to the next.
 
+use std::num::NonZero;
+
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use lockstep_index::{BatchMark, ChangePosition};
@@ -23,9 +25,14 @@ fn hash_bytes(bytes: &[u8]) -> ShortHash {
     *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// Changes with every disaster recovery, since each one skips task uids.
+/// Changes with every disaster recovery, since each one skips task uids, and with the history's epoch.
 pub(super) fn hash_recoveries(state: &TaskState) -> ShortHash {
-    hash_bytes(&postcard::to_stdvec(state.skipped_task_uids()).expect("ranges are encodable"))
+    let mut bytes = postcard::to_stdvec(state.skipped_task_uids()).expect("ranges are encodable");
+    // The cursors of release 0.4.0 have no epoch.
+    bytes.extend(
+        NonZero::new(state.get_history_epoch()).iter().flat_map(|it| it.get().to_le_bytes()),
+    );
+    hash_bytes(&bytes)
 }
 
 impl Cursor {

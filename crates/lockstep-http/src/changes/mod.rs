@@ -3,7 +3,7 @@
 //! - The receiving node passes a read barrier, and a page ends at or before its last finished batch.
 //! - A replica answers if its log has that batch with the logged digest. What precedes a finished
 //!   batch never changes, so the replica needs no lease.
-//! - A cursor names that batch and the cluster's disaster recoveries. In any other history it gets 410.
+//! - A cursor names that batch and the cluster's recoveries and epoch. In any other history it gets 410.
 
 mod cursor;
 mod replicas;
@@ -148,8 +148,8 @@ fn build_refusal_error(refusal: Refusal, is_current: bool) -> ApiError {
         ),
         Refusal::OtherHistory if is_current => api_error!(
             ErrorCode::ChangesNotRetained,
-            "The position is not in the history of this cluster, which may have been restored \
-             or replaced. {REMEDY}"
+            "The position is not in the history of this cluster, which may have been restored, \
+             replaced or started from trusted disks. {REMEDY}"
         ),
         Refusal::OtherHistory => api_error!(
             ErrorCode::ReplicaUnavailable,
@@ -182,12 +182,14 @@ pub(crate) async fn get_changes(api: &Api, request: &mut Request, access: &Acces
     let is_current = api.pass_read_barrier().await;
     let refuses_stale =
         read_mode == ReadMode::Fresh || api.node.config().replica.refuses_stale_reads;
-    if !is_current && refuses_stale {
-        return Err(api_error!(
+    let check_staleness = |is_stale| match is_stale && refuses_stale {
+        true => Err(api_error!(
             ErrorCode::ReplicaUnavailable,
             "This node cannot confirm that its state is current; retry, or ask another node."
-        ));
-    }
+        )),
+        false => Ok(()),
+    };
+    check_staleness(!is_current)?;
     let refuse = |refusal| build_refusal_error(refusal, is_current);
     let cursor = api.node.read_state(|state| resolve_start(start, state));
     let mut cursor = cursor.ok_or_else(|| refuse(Refusal::OtherHistory))?;
@@ -215,6 +217,7 @@ pub(crate) async fn get_changes(api: &Api, request: &mut Request, access: &Acces
             }
         }
     };
+    check_staleness(is_stale)?;
     api.authenticator.check_validity(&request.credential)?;
     let groups =
         changes.chunk_by(|left, right| (left.0.task_uid, &left.1) == (right.0.task_uid, &right.1));

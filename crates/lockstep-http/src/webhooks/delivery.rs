@@ -25,8 +25,11 @@ const MAX_REDIRECT_COUNT: usize = 5;
 
 /// A request has one batch, unless more than this many are waiting.
 const MAX_SEPARATE_BATCH_COUNT: u64 = 16;
-/// A request takes no further batch once it has this many tasks.
 const MAX_TASK_COUNT: usize = 256;
+/// Only a request with one task is larger. Common servers accept this much by default.
+const MAX_BODY_BYTES: usize = 64 << 10;
+/// The number of tasks before or among those of the request that were pruned undelivered.
+const MISSED_TASKS_HEADER: &str = "lockstep-missed-tasks";
 
 /// It uses no proxy, which would resolve names without the address rule.
 pub(super) fn build_client(config: &HttpConfig) -> reqwest::Result<Client> {
@@ -42,18 +45,33 @@ pub(super) fn build_client(config: &HttpConfig) -> reqwest::Result<Client> {
 /// Returns the finished tasks of the next request, from the task `first_uid` on.
 fn select_tasks(state: &TaskState, first_uid: TaskUid) -> Vec<Task> {
     let mut tasks = Vec::<Task>::new();
-    for task in state.iterate_tasks(first_uid..state.next_unfinished_task_uid()) {
+    for task in state.iterate_deliverable_tasks(first_uid).take(MAX_TASK_COUNT) {
         if let (Some(first), Some(last)) = (tasks.first(), tasks.last())
             && task.batch_uid != last.batch_uid
+            && state.next_unfinished_batch_uid() - first.batch_uid.unwrap_or(0)
+                <= MAX_SEPARATE_BATCH_COUNT
         {
-            let batch_count = state.next_unfinished_batch_uid() - first.batch_uid.unwrap_or(0);
-            if batch_count <= MAX_SEPARATE_BATCH_COUNT || tasks.len() >= MAX_TASK_COUNT {
-                break;
-            }
+            break;
         }
         tasks.push(task);
     }
     tasks
+}
+
+/// Returns a body of at most `max_bytes`, or of one task, and removes the other `tasks`.
+fn encode_tasks(tasks: &mut Vec<Task>, max_bytes: usize) -> Bytes {
+    let (mut body, mut task_count) = (Vec::new(), 0);
+    for task in &*tasks {
+        let line = serialize_json(&render_task(task, false));
+        if task_count > 0 && body.len() + line.len() >= max_bytes {
+            break;
+        }
+        body.extend(line);
+        body.push(b'\n');
+        task_count += 1;
+    }
+    tasks.truncate(task_count);
+    body.into()
 }
 
 /// Omits the URL, which can hold a secret.
@@ -72,8 +90,29 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
+    /// Sends the first of `tasks`, which begin at or after `first_uid`, and returns the next uid. After
+    /// a 413 it sends half as much, and at last one task without its `details`.
+    async fn post_tasks(
+        &self,
+        mut tasks: Vec<Task>,
+        first_uid: TaskUid,
+    ) -> Result<TaskUid, String> {
+        let mut max_bytes = MAX_BODY_BYTES;
+        loop {
+            let body = encode_tasks(&mut tasks, max_bytes);
+            let next_uid = tasks.last().expect("a request has a task").uid + 1;
+            max_bytes = body.len() / 2;
+            match self.post_body(body, next_uid - first_uid - tasks.len() as u64).await? {
+                status if status.is_success() => return Ok(next_uid),
+                StatusCode::PAYLOAD_TOO_LARGE
+                    if tasks.len() > 1 || tasks[0].details_json.take().is_some() => {}
+                status => return Err(format!("the receiver answered {status}")),
+            }
+        }
+    }
+
     /// Follows only the redirects that keep the body, and sends the headers to no other origin.
-    async fn post_body(&self, body: Bytes) -> Result<(), String> {
+    async fn post_body(&self, body: Bytes, missed_count: u64) -> Result<StatusCode, String> {
         let config = &self.api.config;
         let (target, _) = WebhookTarget::open(&self.webhook, config).ok_or(
             "another master key has encrypted the webhook; send its `url` and `headers` again",
@@ -83,12 +122,14 @@ impl Delivery {
         for _ in 0..=MAX_REDIRECT_COUNT {
             create_address_rule(config).check_url(&url)?;
             headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static("application/x-ndjson"));
+            if missed_count > 0 {
+                headers.insert(MISSED_TASKS_HEADER, missed_count.into());
+            }
             let request = self.client.post(url.clone()).headers(headers.clone()).body(body.clone());
             let response = request.send().await.map_err(describe_error)?;
             let location = response.headers().get(LOCATION);
             let location = location.and_then(|value| url.join(value.to_str().ok()?).ok());
             match (response.status(), location) {
-                (status, _) if status.is_success() => return Ok(()),
                 (
                     StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT,
                     Some(location),
@@ -98,7 +139,7 @@ impl Delivery {
                     }
                     url = location;
                 }
-                (status, _) => return Err(format!("the receiver answered {status}")),
+                (status, _) => return Ok(status),
             }
         }
         Err(format!("the receiver redirected more than {MAX_REDIRECT_COUNT} times"))
@@ -114,27 +155,24 @@ impl Delivery {
                 state.get_webhook(webhook.id).filter(|it| it.revision == webhook.revision)?;
             let first_uid =
                 state.get_first_undelivered_uid(current).max(next_task_uid.load(Relaxed));
-            Some(select_tasks(state, first_uid))
+            Some((select_tasks(state, first_uid), first_uid))
         };
-        while let Some(tasks) = api.node.read_state(read_tasks) {
-            let Some(last_uid) = tasks.last().map(|task| task.uid) else {
+        while let Some((tasks, first_uid)) = api.node.read_state(read_tasks) {
+            if tasks.is_empty() {
                 match applied.changed().await {
                     Ok(()) => continue,
                     Err(_) => return,
                 }
-            };
-            let lines = tasks
-                .iter()
-                .flat_map(|task| [serialize_json(&render_task(task, false)), vec![b'\n']]);
-            let result = self.post_body(Vec::from_iter(lines).concat().into()).await;
+            }
+            let result = self.post_tasks(tasks, first_uid).await;
             let outcome = if result.is_ok() { "delivered" } else { "failed" };
             api.metrics.webhook_requests.get_or_create(&[("outcome", outcome)]).inc();
             match result {
-                Ok(()) => {
+                Ok(next_uid) => {
                     if retry_delay > MIN_RETRY_DELAY {
                         tracing::info!(%uuid, origin = webhook.origin, "a webhook is delivered again");
                     }
-                    next_task_uid.store(last_uid + 1, Relaxed);
+                    next_task_uid.store(next_uid, Relaxed);
                     retry_delay = MIN_RETRY_DELAY;
                 }
                 Err(cause) => {

@@ -189,7 +189,7 @@ pub(super) fn finish_batch(
             }
         });
     }
-    state.tasks.remove_tasks(&deleted_uids);
+    state.delete_finished_tasks(&deleted_uids);
     state.header.last_finished_position = Some(position);
     Ok(())
 }

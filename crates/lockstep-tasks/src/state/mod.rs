@@ -38,8 +38,12 @@ use crate::table::{StoredTable, Table};
 use crate::write_queue::WriteQueue;
 use crate::{
     ApiKey, Backups, Command, DecodeError, LeaderTime, LogPosition, RecordChange, ReplayBatch,
-    ReplayTask, Reply, Retention,
+    ReplayTask, Reply, Retention, Task,
 };
+
+/// A node skips at least this many terms when it gives up the proof that no task is lost, so the log
+/// shows where its history may have forked.
+pub const TERMS_PER_EPOCH: u64 = 1 << 32;
 
 /// The first byte of a record key names its table.
 const HEADER_TAG: u8 = 0;
@@ -62,6 +66,7 @@ macro_rules! list_tables {
             (12, $($reference)+ $state.placements),
             (13, $($reference)+ $state.idempotency.aborted_tasks),
             (16, $($reference)+ $state.webhooks),
+            (17, $($reference)+ $state.undelivered_tasks),
         ];
         tables
     }};
@@ -118,6 +123,8 @@ pub struct TaskState {
     /// The uid that each of the latest key revisions changed. Not stored.
     pub(crate) changed_api_key_uids: VecDeque<String>,
     pub(crate) webhooks: Table<u128, Webhook>,
+    /// Finished tasks that were deleted from the history before every webhook had them.
+    pub(crate) undelivered_tasks: Table<TaskUid, Task>,
     pub(crate) write_queue: WriteQueue,
     /// By index uid.
     pub(crate) placements: Table<String, Placement>,
@@ -234,6 +241,11 @@ impl TaskState {
             self.header.term = position.term;
             self.header.closed_sequences.clear();
         }
+    }
+
+    /// Rises wherever an operator has allowed the history to fork.
+    pub fn get_history_epoch(&self) -> u64 {
+        self.header.term / TERMS_PER_EPOCH
     }
 
     pub fn backups(&self) -> &Backups {

@@ -200,6 +200,6 @@ fn delete_tasks(state: &mut TaskState, filter: &TaskFilter) -> (String, Bitmap64
     for uid in processing_uids.iter() {
         state.tasks.update(uid, |task| task.is_deletion_pending = true);
     }
-    state.tasks.remove_tasks(&uids.andnot(&processing_uids));
+    state.delete_finished_tasks(&uids.andnot(&processing_uids));
     (json!({"matchedTasks": matched_count, "deletedTasks": deleted_count}).to_string(), uids)
 }

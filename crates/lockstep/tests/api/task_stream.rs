@@ -101,3 +101,26 @@ async fn task_names_its_key_on_request() -> Result<()> {
     assert_error(&client.get("/tasks?showApiKeyUid=yes").await?, 400, "bad_request");
     Ok(())
 }
+
+#[tokio::test]
+async fn stream_ends_instead_of_skipping_a_deleted_task() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let mut stream = EventReader::open(&client, "application/x-ndjson").await?;
+    // The events of these tasks fill the socket's buffers, so the stream falls behind.
+    let words = json!(Vec::from_iter((0..4000).map(|number| format!("{number:0100}"))));
+    for _ in 0..40 {
+        client.run_task(Method::PUT, "/indexes/parts/settings/stop-words", &words).await?;
+    }
+    let last_uid = client.run_task(Method::DELETE, "/tasks?statuses=succeeded", &json!({})).await?;
+    let mut next_uid = 0;
+    while next_uid <= last_uid
+        && let Some(task) = stream.read_task().await?
+    {
+        if task["status"] == "succeeded" {
+            assert_eq!(task["uid"], next_uid);
+            next_uid += 1;
+        }
+    }
+    assert!(next_uid > 0);
+    Ok(())
+}

@@ -10,7 +10,7 @@ use crate::catalog::*;
 use crate::create_options;
 use crate::disaster_recovery::run_on_data_directory;
 use crate::forked_backups::{create_image, start_from_image};
-use crate::forked_history::add_parts;
+use crate::forked_history::{add_parts, clear_runtime_directory};
 use crate::shard_layout::{join_members, split_shard};
 
 /// A copy of the index `catalog`, which reads only the documents that the feed names.
@@ -247,4 +247,76 @@ async fn position_of_a_lost_history_is_refused() -> Result<()> {
     let results = client.get_json("/changes").await?["results"].take();
     assert_eq!(results.as_array().map(Vec::len), Some(5));
     Ok(())
+}
+
+/// Returns a cursor from before images of `nodes`. They then lose a task, whose document the cursor's
+/// consumer may have fetched, and restart as after a reboot while the other nodes are down.
+async fn lose_task_after_cursor(cluster: &mut Cluster, nodes: &[usize]) -> Result<String> {
+    add_parts(cluster, 0, 0..1).await?;
+    let cursor = cluster.get_client(0).get_json("/changes").await?["next"].take();
+    let mut images = Vec::new();
+    for &node in nodes {
+        cluster.terminate_node(node).await?;
+        images.push(cluster.create_image(node)?);
+        cluster.verify_convergence().await?;
+    }
+    add_parts(cluster, 0, 1..2).await?;
+    cluster.kill_nodes(&cluster.list_nodes());
+    for (&node, image) in nodes.iter().zip(&images) {
+        cluster.roll_back_disk(node, image)?;
+        clear_runtime_directory(cluster, node);
+        cluster.start_node(node)?;
+    }
+    Ok(format!("/changes?after={}", cursor.as_str().context("no `next`")?))
+}
+
+async fn assert_cursor_is_gone(cluster: &mut Cluster, path: &str) -> Result<()> {
+    cluster.verify_convergence().await?;
+    let client = cluster.get_client(0);
+    assert_eq!(client.get(path).await?.status, 410, "the cursor continues after a fork");
+    let cursor = client.get_json("/changes?after=now").await?["next"].take();
+    client.get_json(&format!("/changes?after={}", cursor.as_str().unwrap())).await.map(drop)
+}
+
+#[tokio::test]
+async fn cursor_from_before_trusted_disks_gets_410() -> Result<()> {
+    let mut cluster = Cluster::start(create_options().with_node_count(3)).await?;
+    let path = lose_task_after_cursor(&mut cluster, &[0, 1]).await?;
+    cluster.retire_node(2);
+    for node in [0, 1] {
+        let command = ["cluster", "trust-disk", "--url", &cluster.get_client(node).url];
+        wait_until("the disk is trusted", async || cluster.run_command(&command).await).await?;
+    }
+    assert_cursor_is_gone(&mut cluster, &path).await
+}
+
+#[tokio::test]
+async fn cursor_from_before_a_quorum_timeout_gets_410() -> Result<()> {
+    let options = create_options().with_arguments(&["--unverified-quorum-timeout-ms", "2000"]);
+    let mut cluster = Cluster::start(options).await?;
+    let path = lose_task_after_cursor(&mut cluster, &[0, 1, 2, 3]).await?;
+    cluster.retire_node(4);
+    assert_cursor_is_gone(&mut cluster, &path).await
+}
+
+/// Old images of every voter look like a power loss, which a cursor survives.
+#[tokio::test]
+#[should_panic(expected = "the cursor continues after a fork")]
+async fn cursor_from_before_images_of_every_voter_gets_410() {
+    let mut cluster = Cluster::start(create_options().with_node_count(1)).await.unwrap();
+    let path = lose_task_after_cursor(&mut cluster, &[0]).await.unwrap();
+    assert_cursor_is_gone(&mut cluster, &path).await.unwrap();
+}
+
+#[tokio::test]
+async fn long_poll_that_must_be_fresh_is_refused_once_the_majority_is_lost() -> Result<()> {
+    let mut cluster = start_cluster().await?;
+    let client = cluster.get_client(0);
+    let request = client.build_request(Method::GET, "/changes?after=now&waitMs=30000");
+    let poll =
+        tokio::spawn(lockstep_verify::Response::receive(request.header("Lockstep-Read", "fresh")));
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    cluster.kill_nodes(&[1, 2]);
+    assert_eq!(poll.await??.status, 503);
+    cluster.verify_convergence().await
 }

@@ -38,6 +38,67 @@ async fn receiver_gets_every_task_across_leader_kills() -> Result<()> {
     Ok(())
 }
 
+/// Returns one node with a webhook whose receiver answers 503.
+async fn start_with_failing_receiver(arguments: &[&str]) -> Result<(Cluster, Receiver)> {
+    let options = create_options().with_node_count(1).with_arguments(&[ALLOW_LOOPBACK]);
+    let cluster = Cluster::start(options.with_arguments(arguments)).await?;
+    let receiver = Receiver::start("127.0.0.1").await?;
+    receiver.set_response(503, "");
+    receiver.register_webhook(&cluster.get_client(0), json!({})).await?;
+    Ok((cluster, receiver))
+}
+
+#[tokio::test]
+async fn receiver_gets_the_tasks_that_a_client_has_deleted() -> Result<()> {
+    let (mut cluster, receiver) = start_with_failing_receiver(&[]).await?;
+    let client = cluster.get_client(0);
+    add_parts(&cluster, 0, 0..10).await?;
+    let uid = client.run_task(Method::DELETE, "/tasks?uids=0,1,4,5,9", &json!({})).await?;
+    assert_eq!(client.get("/tasks/4").await?.status, 404);
+    cluster.terminate_node(0).await?;
+    receiver.set_response(204, "");
+    cluster.verify_convergence().await?;
+    receiver.wait_for_task(uid, 204).await?;
+    let requests = receiver.list_requests().into_iter().filter(|request| request.status == 204);
+    let uids = Vec::from_iter(requests.flat_map(|it| it.tasks).map(|task| task["uid"].clone()));
+    assert_eq!(uids, Vec::from_iter(0..=uid));
+    Ok(())
+}
+
+#[tokio::test]
+async fn receiver_is_told_how_many_tasks_were_pruned() -> Result<()> {
+    let (mut cluster, receiver) = start_with_failing_receiver(&["--max-task-history", "5"]).await?;
+    let uid = add_parts(&cluster, 0, 0..20).await?;
+    receiver.set_response(204, "");
+    receiver.wait_for_task(uid, 204).await?;
+    let requests = receiver.list_requests().into_iter().filter(|request| request.status == 204);
+    let headers = requests.filter_map(|it| it.headers.get("lockstep-missed-tasks").cloned());
+    let missed_count: usize =
+        headers.map(|it| it.to_str().unwrap().parse::<usize>().unwrap()).sum();
+    assert!(missed_count >= 14, "{missed_count}");
+    assert_eq!(missed_count + receiver.list_acknowledged_uids().len(), 20);
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
+async fn receiver_with_a_small_body_limit_gets_every_task() -> Result<()> {
+    let (mut cluster, receiver) = start_with_failing_receiver(&[]).await?;
+    receiver.max_body_bytes.get_or_init(|| 1500);
+    add_parts(&cluster, 0, 0..20).await?;
+    let words = json!(Vec::from_iter((0..500).map(|number| format!("word{number}"))));
+    let path = "/indexes/catalog/settings/stop-words";
+    let large_uid = cluster.get_client(0).run_task(Method::PUT, path, &words).await?;
+    let last_uid = add_parts(&cluster, 0, 20..40).await?;
+    receiver.set_response(204, "");
+    receiver.wait_for_task(last_uid, 204).await?;
+    assert_eq!(receiver.list_acknowledged_uids(), (0..=last_uid).collect());
+    let requests = receiver.list_requests().into_iter().filter(|request| request.status == 204);
+    for task in requests.flat_map(|request| request.tasks) {
+        assert_eq!(task["details"].is_null(), task["uid"] == large_uid, "{task}");
+    }
+    cluster.verify_convergence().await
+}
+
 #[tokio::test]
 async fn restored_copy_sends_only_its_own_tasks() -> Result<()> {
     let mut cluster =

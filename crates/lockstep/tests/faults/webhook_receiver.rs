@@ -1,7 +1,7 @@
 //! A receiver of webhooks on a loopback port.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Full};
@@ -27,6 +27,8 @@ pub struct Receiver {
     requests: Arc<Mutex<Vec<ReceivedRequest>>>,
     /// The status and the `Location` of responses. With status 0 there are none.
     response: Arc<Mutex<(u16, String)>>,
+    /// A larger body gets 413.
+    pub max_body_bytes: Arc<OnceLock<usize>>,
 }
 
 impl Receiver {
@@ -54,6 +56,8 @@ impl Receiver {
         let body = body.collect().await?.to_bytes();
         let tasks = str::from_utf8(&body)?.lines().map(str::parse).collect::<Result<_, _>>()?;
         let (status, location) = self.response.lock().unwrap().clone();
+        let is_too_large = self.max_body_bytes.get().is_some_and(|limit| body.len() > *limit);
+        let status = if is_too_large { 413 } else { status };
         self.requests.lock().unwrap().push(ReceivedRequest {
             headers: head.headers,
             tasks,

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::message::{Peer, RaftMessage, Received, Rejection, build_rpc_error, register_handler};
 use crate::consensus::context::Context;
 use crate::consensus::quorum::Round;
+use crate::consensus::quorum::Tolerance;
 use crate::consensus::storage::{NO_CANDIDATE_ID, Raft};
 use crate::consensus::types::{RaftInstant, RaftTypes, Vote};
 
@@ -168,7 +169,9 @@ pub async fn skip_terms(context: &Context, raft: &Raft, term: u64) -> bool {
     let is_due = stored.is_some_and(|id| id.term == term && id.voted_for != NO_CANDIDATE_ID);
     if is_due {
         // Concurrent calls select the same term.
-        let skipped_count = 1 + quorum.get_own_process().id % TERM_CHOICE_COUNT;
+        let may_fork = quorum.get_tolerance() == Tolerance::Single;
+        let min_count = if may_fork { lockstep_tasks::TERMS_PER_EPOCH } else { 1 };
+        let skipped_count = min_count + quorum.get_own_process().id % TERM_CHOICE_COUNT;
         let vote = Vote::new(term + skipped_count, NO_CANDIDATE_ID);
         drop(raft.vote(VoteRequest::new(vote, stores.get_last_log_id())).await);
     }

@@ -301,7 +301,7 @@ impl QuorumTracker {
         }
     }
 
-    fn get_tolerance(&self) -> Tolerance {
+    pub fn get_tolerance(&self) -> Tolerance {
         match self.unverified_quorum_timeout {
             Some(timeout) if self.last_quorum_at.lock().elapsed() >= timeout => Tolerance::Single,
             _ => Tolerance::Minority,
