@@ -44,4 +44,4 @@ A consumer fetches documents after it got its cursor, so they can be newer than 
 between that batch and the fetch, the copy has lost documents and the cursor still continues. This was first listed as a bug. It is now a limit:
 the cluster receives the same cursor from a consumer that fetched nothing, and its old disks know nothing of the lost tasks. The only
 safe answer from the cursor alone is 410 after every power loss, since that looks the same. A mark in each response with documents, which the
-consumer passes back, would close the gap for consumers that use it. It was not built, because a fork already loses acknowledged writes and needs an operator.
+consumer passes back, would close the gap for consumers that use it. It was not built. [A later fix](bugs/cursor-continues-after-fork.md) covers the forks that an operator allows.

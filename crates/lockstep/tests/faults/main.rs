@@ -43,7 +43,6 @@ mod undo_failed_tasks;
 mod undo_outcomes;
 mod unreadable_payloads;
 mod webhook_delivery;
-#[expect(dead_code, reason = "the API tests use the rest")]
 mod webhook_receiver;
 
 use lockstep_verify::ClusterOptions;

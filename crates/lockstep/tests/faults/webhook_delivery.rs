@@ -94,7 +94,7 @@ async fn receiver_with_a_small_body_limit_gets_every_task() -> Result<()> {
     assert_eq!(receiver.list_acknowledged_uids(), (0..=last_uid).collect());
     let requests = receiver.list_requests().into_iter().filter(|request| request.status == 204);
     for task in requests.flat_map(|request| request.tasks) {
-        assert_eq!(task["details"].is_null(), task["uid"] == large_uid, "{task}");
+        assert_eq!(task["details"] == json!({}), task["uid"] == large_uid, "{task}");
     }
     cluster.verify_convergence().await
 }
