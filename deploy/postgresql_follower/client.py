@@ -5,6 +5,7 @@ import time
 import urllib.error
 import urllib.request
 import uuid
+from collections.abc import Callable
 from http.client import HTTPException
 from typing import Any
 
@@ -36,8 +37,9 @@ def read_error(description: str, response: urllib.error.HTTPError) -> RefusedErr
 
 
 class Client:
-    def __init__(self, url: str, api_key: str | None) -> None:
-        self.url = url.rstrip("/")
+    def __init__(self, url: str, api_key: str | None, on_wait: Callable[[], None]) -> None:
+        """`on_wait` runs before each repeated request, and may end the wait with an exception."""
+        self.url, self.on_wait = url.rstrip("/"), on_wait
         self.headers = {"Content-Type": "application/json"}
         if api_key is not None:
             self.headers["Authorization"] = f"Bearer {api_key}"
@@ -65,14 +67,17 @@ class Client:
                     timeout *= 2
                     if timeout > MAX_TIMEOUT_SECONDS:
                         break
+            self.on_wait()
             time.sleep(RETRY_DELAY_SECONDS)
         raise failure
 
     def run_task(self, method: str, path: str, body: bytes) -> Any:
         """Returns the task once it has succeeded."""
         uid = self.send_request(method, path, body)["taskUid"]
-        states = (self.send_request("GET", f"/tasks/{uid}") for _ in iterate_attempts())
-        task = next(state for state in states if state["finishedAt"])
+        for _ in iterate_attempts():
+            if (task := self.send_request("GET", f"/tasks/{uid}"))["finishedAt"]:
+                break
+            self.on_wait()
         if task["status"] != "succeeded":
             error = task["error"] or {}
             raise RefusedError(f"task {uid} is {task['status']}: {error}", error.get("code"))

@@ -76,6 +76,10 @@ class Database:
         row = self.cursor.fetchone()
         return row[0] if row else None
 
+    def check_connection(self) -> None:
+        """Fails once the server shuts down. It waits for the slot meanwhile, so the process must end."""
+        self.cursor.execute("SELECT")
+
     def wait_until(self, query: str, *parameters: object) -> None:
         any(self.fetch_value(query, *parameters) for _ in iterate_attempts())
 

@@ -443,3 +443,17 @@ test("an asynchronous commit is not indexed before a crash can no longer lose it
   releaseWrite();
   await fixture.checkEqualCopy();
 });
+
+test("an unavailable cluster does not block a shutdown of PostgreSQL", async (context) => {
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  let writeCount = 0;
+  fixture.onWrite = () => assert.fail(`refused write ${++writeCount}`);
+  await fixture.runSql("UPDATE parts SET price = 11");
+  await waitUntil(() => assert.ok(writeCount > 0));
+  await fixture.postgresql.stop("SIGINT");
+  // The follower makes 120 attempts before it gives up by itself.
+  assert.ok(writeCount < 120);
+  fixture.onWrite = () => {};
+  await fixture.postgresql.start();
+  await fixture.checkEqualCopy();
+});

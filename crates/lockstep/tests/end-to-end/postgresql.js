@@ -117,11 +117,16 @@ export function sortById(rows) {
   return rows.sort((left, right) => (left.id < right.id ? -1 : 1));
 }
 
-/** Returns all documents of one fresh state. */
-export async function readDocuments(url, index) {
+/** Returns all documents of one fresh state, and its last task. */
+export async function readState(url, index) {
   const headers = { authorization: `Bearer ${MASTER_KEY}`, "lockstep-read": "fresh" };
   const response = await fetch(`${url}/indexes/${index}/documents?limit=100000`, { headers });
   const page = await response.json();
   assert.ok(response.ok, JSON.stringify(page));
-  return sortById(page.results);
+  const taskUid = Number(response.headers.get("lockstep-last-applied-task-uid"));
+  return { documents: sortById(page.results), taskUid };
+}
+
+export async function readDocuments(url, index) {
+  return (await readState(url, index)).documents;
 }
