@@ -66,6 +66,10 @@ pub(super) fn check_upload(
     format: &PriceListFormat,
 ) -> Result<(), ApiError> {
     let source = payload.documents.format;
+    // A restore keeps the rows that an earlier release has accepted.
+    if source == DocumentFormat::StoredNdjson {
+        return Ok(());
+    }
     let chunks =
         payload.documents.visit_documents(|chunk: &mut ChunkFindings, position, json| {
             chunk.add_row(position, json);

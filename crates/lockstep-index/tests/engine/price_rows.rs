@@ -59,3 +59,20 @@ fn a_checkpoint_keeps_the_uids_of_former_catalogs() {
     engine.engine.load_committed_state().unwrap();
     assert!(engine.engine.get_version().unwrap().is_former_catalog(INDEX_UID));
 }
+
+#[test]
+fn a_restore_keeps_the_rows_that_version_4_stored() {
+    let engine = TestEngine::new();
+    let format = json!({"attribute": "price", "groupAttributes": ["discountGroup"]});
+    engine.apply_task(Task::update_settings(json!({"priceListFormat": format})));
+    let rows = [
+        r#"{"id":"1","list":"a","documentId":"A","price":"1.049"}"#,
+        r#"{"id":"2","list":"a","documentId":"B","price":"34,90"}"#,
+        r#"{"id":"3","list":"a","Discount Group":"wipers","factor":"0.4"}"#,
+    ];
+    let format = DocumentFormat::StoredNdjson;
+    let outcome =
+        engine.apply_task(Task::write_documents(WriteMethod::Replace, format, rows.join("\n")));
+    assert_eq!(outcome.error, None);
+    assert_eq!(list_documents(&engine.get_index()), rows);
+}
