@@ -13,3 +13,5 @@ names, such as `id,Bestand,Preis`, has two readings. A row that merely has names
 **Test.** `the_header_of_a_second_file_is_no_document`.
 
 **Limit.** A second header without any name of the first is a row like any other, unless a typed column refuses it.
+
+**Cost.** A million rows (25 MB), uploaded and indexed by development builds on a loaded machine, took 6.5-6.9 CPU seconds before and 6.0-7.4 after, in four alternating runs.

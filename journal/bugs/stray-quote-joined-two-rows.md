@@ -15,3 +15,14 @@ whose last has too many cells, as `S,M,L,XL` has, stays one cell unless it ends 
 
 **Cost.** A valid cell such as `Wheel bolt⏎Golf,Polo` in a file of two columns now needs `csvMode=strict`. In return, `A,"Hose⏎B, Pipe 1/2"` is read as one
 row, because its bytes are those of ordinary prose.
+
+Valid comma-separated files from Python's `csv` module that admission refuses, in 0.4.0 and now:
+
+| Columns | 100 files of 100 WANDS descriptions, a sentence a line | 350 generated files of 5 parts, where a tenth of the lines have `1,200 lbs` |
+| --- | --- | --- |
+| `id,text` | 7, 8 | 198, 155 |
+| `id,name,text` | 0, 0 | 69, 13 |
+| `id,text,price` | 1, 3 | 88, 81 |
+| `id,name,text,price` | 0, 0 | 38, 12 |
+
+Exempting a comma between digits would accept more of them, and would also join `OC 90,"Hose` with `OC 91,150 mm"`.

@@ -69,7 +69,7 @@ pub(super) struct SheetCells {
     /// The cells whose format hides their value.
     blanked_positions: BTreeSet<(u32, u32)>,
     /// The cells that are blank if the sheet's view hides zeros.
-    zero_positions: Vec<(u32, u32)>,
+    zero_positions: BTreeSet<(u32, u32)>,
 }
 
 pub(super) fn read_cells(
@@ -245,7 +245,7 @@ fn read_values(
         }
         if let Data::Float(number) = value {
             if number == 0.0 && !section.is_zero_section {
-                cells.zero_positions.push((row, column));
+                cells.zero_positions.insert((row, column));
             }
             if section.is_time() {
                 let kind = match section.is_duration() {
@@ -449,12 +449,16 @@ impl SheetCells {
             Vec::from_iter(header.range(start.1..=end.1).map(|(column, _)| *column));
         let value = self.rows.get(&start.0).and_then(|row| row.get(&start.1)).cloned();
         let padded_text = self.padded_decimals.get(&start).cloned();
+        let is_blanked = self.blanked_positions.contains(&start);
+        let is_zero = self.zero_positions.contains(&start);
         for (row, row_cells) in self.rows.range_mut(start.0..=end.0) {
             // A covered cell can keep a value that the sheet does not show.
             row_cells.retain(|column, _| !(start.1..=end.1).contains(column));
             let Some(value) = &value else { continue };
             let column = named_columns.first().copied().unwrap_or(start.1);
             row_cells.insert(column, value.clone());
+            self.blanked_positions.extend(is_blanked.then_some((*row, column)));
+            self.zero_positions.extend(is_zero.then_some((*row, column)));
             self.padded_decimals.remove(&(*row, column));
             self.padded_decimals.extend(padded_text.clone().map(|text| ((*row, column), text)));
             if let [first, .., last] = named_columns[..] {

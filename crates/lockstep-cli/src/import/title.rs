@@ -101,6 +101,11 @@ pub(super) fn find_title<'a>(
     let Some(index) = find_header(rows, key) else { return Ok(&[]) };
     let (title, header, records) = (&rows[..index], &rows[index], &rows[index + 1..]);
     let (is_record, name) = (create_record_test(records), key.find_name(&header.cells));
+    // As `A1;Badge ID` is, below a header that does not name the key.
+    let has_digit = header.cells.iter().any(|cell| cell.contains(char::is_numeric));
+    if key.primary_key.is_none() && has_digit && is_record(header) {
+        return Ok(&[]);
+    }
     if let Some(row) = title.iter().find(|row| is_record(row)) {
         bail!(
             "nothing was imported, because {unit} {} is either a title above the header in {unit} \

@@ -129,6 +129,12 @@ async fn a_zero_that_the_sheet_does_not_show_is_no_price() -> Result<()> {
         shop.import("a.xlsx", &workbook, &format!("{flags} --hidden-cells skip")).await?;
         assert_eq!(shop.list_values("parts", "price").await?, json!([10.5, 35]));
     }
+    let merged = build_workbook(|sheet| {
+        let format = Format::new().set_num_format("0.00;;");
+        Ok(sheet.merge_range(1, 1, 2, 1, "", &format)?.write_with_format(1, 1, 0, &format)?)
+    })?;
+    shop.import("a.xlsx", merged, &format!("{flags} --hidden-cells skip")).await?;
+    assert_eq!(shop.list_values("parts", "price").await?, json!([10.5, 35]));
     let workbook = build_prices(r#"#,##0.00;-#,##0.00;"on request""#)?;
     shop.assert_file_refused("a.xlsx", &workbook, flags, "found `on request`").await?;
     shop.import("a.xlsx", &workbook, FLAGS).await?;

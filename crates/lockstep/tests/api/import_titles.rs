@@ -41,6 +41,7 @@ async fn a_title_that_may_be_a_record_or_the_header_is_refused() -> Result<()> {
     let shop = Shop::start().await?;
     let sorted = "A1;Pad;34,90\nid;name;price\nA2;Filter;8,25\n";
     shop.assert_refused(sorted, "--index parts --update", "line 1 is either a title").await?;
+    shop.assert_refused("sku;name\nA1;Badge ID\nA2;Pad\n", "--index new", "--primary-key").await?;
     let file = "Customer ID;4711\nid;price\nA1;5\nA2;7\n";
     shop.assert_refused(file, "--index new", "either line 1 or line 2 can be the header").await?;
     shop.import("a.csv", file, "--index new --primary-key id").await?;

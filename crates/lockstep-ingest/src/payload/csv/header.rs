@@ -49,7 +49,7 @@ pub(super) struct Column {
 pub(in crate::payload) struct CsvHeader {
     pub(super) delimiter: u8,
     pub(super) skips_space: bool,
-    pub(super) columns: Vec<Column>,
+    pub(super) columns: Box<[Column]>,
     pub(super) names: Box<ColumnNames>,
     pub(super) rules: CsvRules,
     /// Whether a cell of any column proves a decimal comma.
@@ -106,7 +106,7 @@ impl CsvHeader {
             delimiter: parser.delimiter,
             skips_space: parser.skips_space,
             names: Box::new(ColumnNames::new(parser.iterate_cells()?)),
-            columns,
+            columns: columns.into(),
             rules,
             has_decimal_comma: false,
             has_decimal_point: false,
