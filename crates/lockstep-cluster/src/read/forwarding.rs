@@ -16,14 +16,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::circuit_breaker::CircuitBreaker;
 use super::forwarded_read::{ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION};
-use super::long_reads::{Decline, OlderVersion, PollProgress, ReadPoll, ShardPoll};
+use super::long_reads::{Decline, OlderVersion, POLL_DURATION, PollProgress, ReadPoll, ShardPoll};
 use super::shard_batches::ShardBatches;
 use super::shard_members::ShardMembers;
 use crate::replica::{ReplicaContext, ReplicaState};
 
 /// A target's timeout includes at most this much of `minTaskTimeoutMs`.
 const MAX_TARGET_TASK_WAIT: Duration = Duration::from_secs(1);
-/// Bounds the work that one slow search causes.
+/// Bounds the work that one slow search causes. It does not apply while every target is silent.
 const MAX_OPEN_ATTEMPT_COUNT: usize = 3;
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// See [`Attempts::postpone_hedge`].
@@ -212,7 +212,15 @@ impl<'a> Attempts<'a> {
         let untried =
             Vec::from_iter(targets.iter().copied().filter(|id| !self.tried_targets.contains(id)));
         let open_count = targets.iter().filter(|id| self.open_targets.contains(id)).count();
-        let can_start = !untried.is_empty() && open_count < MAX_OPEN_ATTEMPT_COUNT;
+        let are_all_silent = || {
+            self.current.is_none_or(|current| forwarder.is_down(current.target))
+                && self
+                    .progress
+                    .get_last_reply_time()
+                    .is_none_or(|it| it + 2 * POLL_DURATION <= now)
+        };
+        let can_start =
+            !untried.is_empty() && (open_count < MAX_OPEN_ATTEMPT_COUNT || are_all_silent());
         let is_due = match &mut self.current {
             None => can_start,
             Some(current) => {

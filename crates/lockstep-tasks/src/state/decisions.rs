@@ -29,6 +29,11 @@ impl TaskState {
         self.header.next_batch_uid - u64::from(self.get_undecided_batch().is_some())
     }
 
+    pub fn count_decided_tasks(&self) -> u64 {
+        let undecided = self.get_undecided_batch();
+        undecided.map_or(self.header.next_unbatched_task_uid, |(batch, _)| batch.first_task_uid)
+    }
+
     /// Returns `None` while task `uid` may still be aborted, and `shard_unavailable` if it was.
     pub fn get_task_decision(&self, uid: TaskUid) -> Option<Result<(), ApiError>> {
         if let Some(task) = self.idempotency.aborted_tasks.get(&uid) {

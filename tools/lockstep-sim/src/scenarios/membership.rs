@@ -26,6 +26,22 @@ fn cluster_version_rises_only_when_every_member_supports_it() {
     });
 }
 
+#[test]
+fn read_replicas_of_a_large_cluster_keep_their_leader_with_slow_heartbeats() {
+    let configure = |config: &mut lockstep_cluster::ClusterConfig| {
+        config.raft.heartbeat_interval = Duration::from_millis(300);
+        config.raft.leader_lease = Duration::from_millis(600);
+    };
+    super::run_configured_cluster(3, configure, |simulation, _, _| {
+        (3..16).for_each(|_| simulation.add_shard_member(0));
+        simulation.wait_until_fresh(&Vec::from_iter(3..16));
+        simulation.run_steps(Duration::from_secs(4), |simulation| {
+            let view = simulation.get_node(15).consensus().get_view();
+            assert!(view.leader_id.is_some(), "the read replica has lost its leader");
+        });
+    });
+}
+
 /// Seed 1533 of an earlier release: the node had missed the removal of a lease holder.
 #[test]
 fn key_change_on_a_stopping_node_outlasts_every_lease() {

@@ -331,6 +331,25 @@ fn node_that_restarts_alone_replays_its_log_first() {
 }
 
 #[test]
+fn nodes_that_restart_together_answer_for_each_other_only_after_a_replay() {
+    run_scenario(|simulation, leader, followers| {
+        simulation.run_for_millis(3500);
+        for _ in 0..3 {
+            simulation.time_completion(followers[0]);
+        }
+        simulation.run_for_millis(100);
+        followers.iter().chain([&leader]).for_each(|index| simulation.crash_host(*index));
+        simulation.start_hosts(&followers[..2]);
+        for index in &followers[..2] {
+            *simulation.get_process(*index).executor.max_job_millis.lock() = 300;
+        }
+        for result in simulation.search_continuously(followers[0], 3000) {
+            assert_eq!(result.map(|answer| answer.task_count), Ok(4));
+        }
+    });
+}
+
+#[test]
 fn failed_or_backlogged_search_moves_to_another_replica() {
     run_scenario(|simulation, leader, followers| {
         let name = simulation.hosts[followers[0]].config.name.clone();

@@ -237,6 +237,21 @@ fn task_that_crashes_its_shard_is_aborted_or_failed_by_the_operator() {
 }
 
 #[test]
+fn node_that_restarts_alone_does_not_wait_for_an_undecided_batch() {
+    run_sharded_scenario!(|simulation, leader| {
+        simulation.set_stalled(&SHARD_HOSTS[1], true);
+        simulation.send_index_write(leader, "second", SMALL_BODY_BYTES);
+        simulation.wait_for_undecided_batch(leader);
+        simulation.run_for_millis(1000);
+        simulation.stop_hosts(SHARD_HOSTS.as_flattened());
+        simulation.start_hosts(&[leader]);
+        simulation.wait_for_undecided_batch(leader);
+        simulation.run_for_millis(3000);
+        assert_eq!(simulation.get_node(leader).replica().reads.check_health(), Ok(()));
+    });
+}
+
+#[test]
 fn write_waits_for_its_decision_across_an_election_and_is_in_doubt_without_a_leader() {
     run_sharded_scenario!(|simulation, leader| {
         for (lost_host, expected) in

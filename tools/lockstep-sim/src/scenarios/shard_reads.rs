@@ -132,6 +132,20 @@ fn fan_out_outlasts_a_silent_member_and_sheds_the_excess_of_one_shard() {
     });
 }
 
+#[test]
+fn one_working_member_answers_beside_any_number_of_silent_ones() {
+    run_cluster(3, |simulation, _, _| {
+        simulation.add_shards(1..3);
+        (0..3).for_each(|_| simulation.add_shard_member(1));
+        simulation.wait_until_fresh(&[9, 10, 11]);
+        simulation.run_for_millis(1000);
+        let links = [3, 4, 9, 10, 11].into_iter().flat_map(|host| [(0, host), (host, 0)]);
+        simulation.router.lock().blocked_links.extend(links);
+        let report = run_reads(simulation, [1, 1]);
+        assert!(report.answered_count > 0 && report.max_latency.as_millis() < 2000, "{report:?}");
+    });
+}
+
 /// A call to shard 1 that accepts a stale answer.
 struct SingleCall {
     node: Arc<Node>,

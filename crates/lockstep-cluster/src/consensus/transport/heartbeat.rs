@@ -38,7 +38,8 @@ impl HeartbeatSender {
         if self.replicator.is_read_replica() {
             sleep_until(self.next_heartbeat_at).await;
             let factor = if context.get_view().is_large() { 4 } else { 2 };
-            self.next_heartbeat_at = Instant::now() + interval * factor;
+            self.next_heartbeat_at =
+                Instant::now() + (interval * factor).min(context.config.raft.election_timeout / 2);
             return self.replicator.send_entries(request, false).await;
         }
         self.call_count += 1;

@@ -322,17 +322,21 @@ impl ReadCoordinator {
     /// Whether the node is on its way back to a state that it may have served before a restart or
     /// a restore. That ends with its first lease, and an applier that has met an error is not waited for.
     fn is_replaying_log(&self) -> bool {
-        let consensus = &self.context.consensus;
         let session_started_at = self.state.get_serving_state().session_started_at;
         let lacks_entries = || {
             let batch_count = count_batches(self.state.get_position());
-            Some(consensus.get_applied().index) < consensus.get_stored_commit_index()
-                || consensus.read_state(|state| state.last_started_batch_uid()) >= Some(batch_count)
+            self.lacks_committed_entries()
+                || self.context.consensus.read_state(|it| it.count_decided_batches()) > batch_count
         };
         self.context.get_time() < session_started_at.max(self.context.started_at) + MAX_REPLAY_WAIT
             && matches!(self.state.get_phase(), ApplierPhase::Loading | ApplierPhase::Applying)
             && self.leases.get_notice().granted_at < Some(session_started_at)
             && lacks_entries()
+    }
+
+    fn lacks_committed_entries(&self) -> bool {
+        let consensus = &self.context.consensus;
+        Some(consensus.get_applied().index) < consensus.get_stored_commit_index()
     }
 
     fn refuse_skipped_uid(&self, gate: &ReadGate) -> Result<(), ApiError> {

@@ -194,7 +194,16 @@ impl<'a, E: ReadExecutor> Route<'a, E> {
     async fn try_newest_peers(&mut self) -> Option<E::Response> {
         let ReadCoordinator { state, peers, forwarder, .. } = self.reads;
         let can_answer = self.failure.is_none() && self.reads.can_answer_stale();
-        let required_count = self.gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
+        let mut required_count = self.gate.min_task.map_or(0, |(uid, _)| uid.saturating_add(1));
+        // The peers may be replaying too, and must not go back behind this node's log either.
+        if self.reads.is_replaying_log() {
+            if self.reads.lacks_committed_entries() {
+                return None;
+            }
+            let decided_count =
+                self.reads.context.consensus.read_state(|it| it.count_decided_tasks());
+            required_count = required_count.max(decided_count);
+        }
         let min_count =
             required_count.max(count_tasks(state.get_position()) + u64::from(can_answer));
         let mut targets = peers.list_newest_peers(min_count);
