@@ -144,7 +144,7 @@ enum Token {
 
 enum FormatSplitter {
     Json(JsonSplitter),
-    Csv(CsvSplitter),
+    Csv(Box<CsvSplitter>),
 }
 
 /// Finds record boundaries. Its state changes only at complete tokens, so it can resume.
@@ -161,7 +161,7 @@ impl Splitter {
                 FormatSplitter::Json(JsonSplitter::Stream)
             }
             DocumentFormat::Csv { delimiter } | DocumentFormat::StrictCsv { delimiter } => {
-                FormatSplitter::Csv(CsvSplitter::new(delimiter, rules))
+                FormatSplitter::Csv(Box::new(CsvSplitter::new(delimiter, rules)))
             }
         };
         Self { inner, is_at_start: true }
@@ -181,10 +181,10 @@ impl Splitter {
     /// Checks a complete payload for a last row that is no document.
     fn check_last_row(&self) -> Result<(), String> {
         match &self.inner {
-            FormatSplitter::Csv(CsvSplitter { ambiguity_check: Some(check), .. }) => {
-                check.check_last_row()
+            FormatSplitter::Csv(splitter) => {
+                splitter.ambiguity_check.as_ref().map_or(Ok(()), |check| check.check_last_row())
             }
-            _ => Ok(()),
+            FormatSplitter::Json(_) => Ok(()),
         }
     }
 
