@@ -20,3 +20,7 @@ shard replays its own decisions, and the new cluster retains none of them.
 **Cost.** The replay has moved from the first start into the command. All shards must now end with the same task, so the
 voter prints the `--until-task` for the others, and a member refuses a backup that grows while it reads it without that
 flag.
+
+With an archive of 326 MB (80 feeds that replace a catalog of 4 MB, and 3,000 price changes), the data directory peaked at
+34 MB, against 341 MB. The time until the first search was 12.3 s against 12.8 s. Each is one run on a busy machine, of a
+build with little optimization against the release.

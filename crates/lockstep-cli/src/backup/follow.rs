@@ -1,13 +1,15 @@
-//! `lockstep backup --follow`: archives every finished batch, and takes a generation periodically.
+//! `lockstep backup --follow`: archives every task, and takes a generation periodically.
 //!
 //! A pin in the cluster's log retains the payloads that are not archived yet, so a restart of this
 //! command or of any node leaves no gap.
 
+use std::cell::Cell;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, LastTasks, MemberList,
+    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, BackupError, LastTasks,
+    MemberList,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -32,7 +34,7 @@ pub(super) async fn follow_cluster(
     // `None` until the pin exists, and then the first batch after the last gap or restored index.
     let (range_start, range_starts) = watch::channel(None);
     let archive = writer.catalog.open_archive()?;
-    let initial_range_start = find_range_start(&writer.catalog)?;
+    let initial_range_start = &Cell::new(None);
     let mut follower = Follower {
         writer,
         archive,
@@ -45,14 +47,14 @@ pub(super) async fn follow_cluster(
     };
     tokio::select! {
         result = follower.run_archive(RemoteCluster::new(client)) => result,
-        result = run_generations(writer, RemoteCluster::new(client), generation_interval, range_starts) => result,
+        result = run_generations(writer, RemoteCluster::new(client), generation_interval, range_starts, initial_range_start) => result,
         _ = termination => Ok(()),
     }
 }
 
 /// Returns the first batch after the last gap or restored index that follows the newest generation,
 /// or 0. An earlier run may have stopped before it took the generation that those need.
-fn find_range_start(catalog: &BackupCatalog) -> Result<BatchUid> {
+fn find_range_start(catalog: &BackupCatalog) -> Result<BatchUid, BackupError> {
     let Some(newest) = catalog.find_newest_generation()? else { return Ok(0) };
     let (mut range_start, mut expected_uid) = (0, newest.get_replay_start().0);
     catalog.visit_archived_batches(expected_uid, |batch| {
@@ -72,9 +74,18 @@ async fn run_generations(
     mut cluster: RemoteCluster<'_>,
     interval: Duration,
     mut range_starts: watch::Receiver<Option<BatchUid>>,
+    initial_range_start: &Cell<Option<BatchUid>>,
 ) -> Result<()> {
+    // This reads up to `interval` of the archive, which must not wait for it.
+    while initial_range_start.get().is_none() {
+        match run_blocking(&writer.catalog, find_range_start).await {
+            Err(error) if is_transient(&error) => cluster.report_failure(&error).await,
+            result => initial_range_start.set(Some(result?)),
+        }
+    }
     loop {
-        let range_start = range_starts.wait_for(Option::is_some).await?.unwrap_or_default();
+        let range_start = *range_starts.wait_for(Option::is_some).await?;
+        let range_start = range_start.max(initial_range_start.get()).unwrap_or_default();
         let generations =
             match run_blocking(&writer.catalog, |it| it.read_newest_generations(1)).await {
                 Err(error) if is_transient(&error) => {
@@ -116,8 +127,8 @@ struct Follower<'a> {
     api_key_change_id: Option<u128>,
     renewed_at: Instant,
     range_start: watch::Sender<Option<BatchUid>>,
-    /// The lower bound of `range_start`, from the archive that earlier runs have written.
-    initial_range_start: BatchUid,
+    /// Like `range_start`, for the archive that earlier runs have written. `None` until that is read.
+    initial_range_start: &'a Cell<Option<BatchUid>>,
 }
 
 impl Follower<'_> {
@@ -167,7 +178,9 @@ impl Follower<'_> {
             // Without a generation that it continues, the archive restores nothing.
             let newest = self.writer.catalog.find_newest_generation()?;
             let start = newest.map(|generation| generation.get_replay_start().0);
-            let is_restorable = self.pin_id.is_some() && start >= *self.range_start.borrow();
+            let is_restorable = self.pin_id.is_some()
+                && start >= *self.range_start.borrow()
+                && self.initial_range_start.get().is_some_and(|uid| start >= Some(uid));
             let next_uid = self.get_next_batch_uid();
             let update = json!({
                 "pinId": pin_id,
@@ -216,12 +229,15 @@ impl Follower<'_> {
         if let Some(list) = page.webhooks {
             catalog.write_webhooks(list)?;
         }
-        let tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
+        let tasks =
+            page.batches.iter().flat_map(|batch| &batch.tasks).chain(&page.unfinished_tasks);
         for (file, location) in
             tasks.filter_map(ArchivedTask::get_payload_file).zip(page.location.iter().cycle())
         {
             self.writer.reservations.reserve_file(file.hash).await;
-            cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
+            if !self.archive.has_unfinished_file(file) {
+                cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
+            }
         }
         if let Some(uid) = gap_end {
             self.record_gap(uid);
@@ -233,6 +249,7 @@ impl Follower<'_> {
             }
         }
         self.archive.append_batches(page.batches)?;
+        self.archive.write_unfinished_tasks(page.unfinished_tasks)?;
         self.writer.reservations.release_files();
         Ok(pin_id)
     }
@@ -248,7 +265,7 @@ impl Follower<'_> {
     fn record_range_start(&self, batch_uid: BatchUid) -> bool {
         self.range_start.send_if_modified(|start| {
             let previous = *start;
-            *start = previous.max(Some(batch_uid.max(self.initial_range_start)));
+            *start = previous.max(Some(batch_uid));
             *start != previous
         })
     }

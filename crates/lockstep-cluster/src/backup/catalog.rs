@@ -5,6 +5,7 @@
 //! | `generations/<number>` | A [`Generation`]. A higher number is newer |
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
+//! | `unfinished-tasks` | The last tasks that were slow to finish. Their batches supersede them |
 //! | `api-keys` | The newest API keys that any backup has seen |
 //! | `owner` | The cluster of all these, the id of the archive's pin, their last task, the last members and webhooks, and a detected fork |
 //!
@@ -13,17 +14,18 @@
 
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::TaskState;
-use lockstep_types::{BatchUid, Digest, TaskUid};
+use lockstep_types::{BatchUid, Digest, IndexFile, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::directory::BackupDirectory;
-use super::format::{ApiKeys, ArchivedBatch, Generation, MemberList, WebhookList};
+use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation, MemberList, WebhookList};
 use super::store::FILES_NAME;
 use super::{BackupError, migration};
 
 const GENERATIONS_NAME: &str = "generations";
 pub const ARCHIVE_NAME: &str = "archive";
 const API_KEYS_NAME: &str = "api-keys";
+const UNFINISHED_TASKS_NAME: &str = "unfinished-tasks";
 const OWNER_NAME: &str = "owner";
 const VERSION_1_MANIFEST_NAME: &str = "manifest";
 /// New batches are appended to a smaller archive file by replacing it.
@@ -33,7 +35,7 @@ const MIN_ARCHIVE_FILE_BYTES: usize = 256 << 10;
 struct Owner {
     cluster_id: Option<ClusterId>,
     pin_id: u64,
-    /// The newest generation or archive file holds this task, which reveals the loss of that record.
+    /// The newest record with tasks holds this task, which reveals the loss of that record.
     #[serde(default)]
     recorded_task_uid: Option<TaskUid>,
     /// Whether no record holds a later task. Before release 0.4.0, only a new file was recorded.
@@ -73,6 +75,7 @@ impl BackupCatalog {
             GENERATIONS_NAME,
             ARCHIVE_NAME,
             API_KEYS_NAME,
+            UNFINISHED_TASKS_NAME,
             OWNER_NAME,
             VERSION_1_MANIFEST_NAME,
             FILES_NAME,
@@ -361,9 +364,22 @@ impl BackupCatalog {
         Ok(None)
     }
 
+    /// Returns none for a corrupt record, which counts as missing.
+    pub(super) fn read_unfinished_tasks(&self) -> Result<Vec<ArchivedTask>, BackupError> {
+        match self.directory.read_record(UNFINISHED_TASKS_NAME) {
+            Err(BackupError::Corrupt(_) | BackupError::Unsupported { .. }) => Ok(Vec::new()),
+            result => Ok(result?.unwrap_or_default()),
+        }
+    }
+
     pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
         let end = self.read_last_batch()?.map(|batch| (batch.uid, batch.digest));
-        Ok(ArchiveWriter { catalog: self.clone(), open_batches: Vec::new(), end })
+        Ok(ArchiveWriter {
+            catalog: self.clone(),
+            open_batches: Vec::new(),
+            end,
+            unfinished_tasks: Vec::new(),
+        })
     }
 
     fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {
@@ -382,12 +398,32 @@ pub struct ArchiveWriter {
     /// The content of the last file while it is small.
     open_batches: Vec<ArchivedBatch>,
     end: Option<(BatchUid, Digest)>,
+    /// Those that this writer has last stored.
+    unfinished_tasks: Vec<ArchivedTask>,
 }
 
 impl ArchiveWriter {
     /// The uid and the digest of the last archived batch.
     pub fn get_end(&self) -> Option<(BatchUid, Digest)> {
         self.end
+    }
+
+    /// Whether the stored unfinished tasks name `file`, so that it is stored too.
+    pub fn has_unfinished_file(&self, file: IndexFile) -> bool {
+        self.unfinished_tasks.iter().any(|task| task.get_payload_file() == Some(file))
+    }
+
+    /// Durably stores the `tasks` that follow the archived batches. Their payload files are all written.
+    pub fn write_unfinished_tasks(&mut self, tasks: Vec<ArchivedTask>) -> Result<(), BackupError> {
+        let Some(last) = tasks.last().filter(|_| tasks != self.unfinished_tasks) else {
+            return Ok(());
+        };
+        // A failed write may have taken effect.
+        self.unfinished_tasks.clear();
+        self.catalog.directory.write_record(UNFINISHED_TASKS_NAME, &tasks)?;
+        self.catalog.record_task_uid(Some(last.replay.uid), false)?;
+        self.unfinished_tasks = tasks;
+        Ok(())
     }
 
     /// Durably appends `batches`, whose payload files are all written.

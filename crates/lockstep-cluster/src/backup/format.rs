@@ -278,6 +278,9 @@ pub struct ArchivePage {
     pub cluster_id: Option<ClusterId>,
     /// Consecutive. They begin later than requested if the cluster has released some.
     pub batches: Vec<ArchivedBatch>,
+    /// The acknowledged tasks after `batches`, if they are slow to finish. Each has its engine version.
+    #[serde(default)]
+    pub unfinished_tasks: Vec<ArchivedTask>,
     /// The digest of the batch before the requested one, if the node still knows it.
     pub previous_digest: Option<Digest>,
     /// How far the cluster's history reaches. A node of release 0.2.0 sends neither field.

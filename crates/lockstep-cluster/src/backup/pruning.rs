@@ -14,7 +14,7 @@ pub struct PruningPlan {
     /// Oldest first.
     pub removed_generations: Vec<String>,
     pub removed_archive_files: Vec<String>,
-    /// The files of the kept generations.
+    /// The files of the kept generations and of the unfinished tasks.
     pub kept_hashes: BTreeSet<Digest>,
     /// The kept archive files, whose payloads are kept too.
     pub kept_archive_uids: Vec<BatchUid>,
@@ -39,8 +39,11 @@ impl BackupCatalog {
         }
         let first_uids = generations.iter().map(|generation| generation.get_replay_start().0);
         let first_uid = first_uids.min().expect("the newest generation is kept");
+        // A task moves from this record to the archive, so the archive is listed after it.
+        let unfinished_tasks = self.read_unfinished_tasks()?;
         let (removed_uids, kept_archive_uids) = self.split_archive_files(first_uid)?;
         let files = generations.iter().flat_map(|generation| generation.manifest.list_files());
+        let files = files.chain(unfinished_tasks.iter().filter_map(ArchivedTask::get_payload_file));
         let format_name = |uid| format_record_name(ARCHIVE_NAME, uid);
         Ok(PruningPlan {
             removed_generations: names,

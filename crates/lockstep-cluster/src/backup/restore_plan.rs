@@ -103,6 +103,7 @@ impl RestorePlan {
             ))
         })?;
         let (mut tasks, mut state, skipped) = open_intact_generation(&catalog, &request)?;
+        tasks.include_unfinished_tasks()?;
         let recorded_uid = recorded_uid.max(skipped.last_task_uid);
         let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
         let mut batches = Vec::new();
@@ -119,7 +120,7 @@ impl RestorePlan {
                 }
                 Ok(None) | Err(BackupError::Gap(_)) => {
                     let cause = skipped.causes.last().map_or(
-                        "a file in archive/ or generations/ is missing, or was never written",
+                        "a file in archive/ or generations/, or `unfinished-tasks`, is missing or was never written",
                         String::as_str,
                     );
                     return Err(build_gap_error(&state, cause));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use lockstep_runtime::Priority;
-use lockstep_tasks::{ApiKeyIdentity, FIRST_SHARD, TaskState, UpdateBackups};
+use lockstep_tasks::{ApiKeyIdentity, FIRST_SHARD, ReplayTask, TaskState, UpdateBackups};
 use lockstep_types::versions::TASK_STORE;
 use lockstep_types::{
     ApiError, BatchUid, IndexFile, PayloadRef, SharedBytes, TaskUid, TimestampMicros,
@@ -32,6 +32,8 @@ const MAX_INLINE_PAYLOAD_BYTES: u64 = 64 << 10;
 /// An archive page ends with the batch that reaches either limit.
 const MAX_PAGE_TASK_COUNT: usize = 1000;
 const MAX_PAGE_PAYLOAD_BYTES: u64 = 16 << 20;
+/// A task that finishes sooner is only archived with its batch.
+const MIN_UNFINISHED_AGE_MICROS: u64 = 250_000;
 
 /// The payloads of the tasks from a checkpoint up to `next_task_uid`.
 struct CollectedPayloads {
@@ -164,6 +166,9 @@ impl BackupSource {
         let mut page = self.node.read_state(|state| {
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
+            if !page.has_more {
+                page.unfinished_tasks = list_unfinished_tasks(state, started_at);
+            }
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
             page.webhooks = Some(WebhookList::from_state(state, log_position));
@@ -175,7 +180,8 @@ impl BackupSource {
             members: self.node.consensus.get_view().members.values().cloned().collect(),
         });
         let mut contents = Vec::new();
-        for task in page.batches.iter_mut().flat_map(|batch| &mut batch.tasks) {
+        let finished_tasks = page.batches.iter_mut().flat_map(|batch| &mut batch.tasks);
+        for task in finished_tasks.chain(&mut page.unfinished_tasks) {
             let Some(payload) = task.replay.payload else { continue };
             let content = self.node.payloads.read_payload(payload).await;
             let bytes = content.map_err(build_unavailable_error)?.bytes;
@@ -212,6 +218,41 @@ impl BackupSource {
     }
 }
 
+/// The result lacks its inline payload.
+fn build_archived_task(state: &TaskState, task: &ReplayTask) -> ArchivedTask {
+    let payload = task.payload.filter(|_| task.operation.is_some());
+    let record = state.get_task(task.uid);
+    let key = task.client_key.as_deref().filter(|_| record.is_none());
+    let summary = key.and_then(|key| state.find_idempotent_task(key).ok()?);
+    let summary = summary.filter(|summary| summary.uid == task.uid);
+    let replay = ReplayTask { payload, ..task.clone() };
+    ArchivedTask { replay, record, summary, inline_payload: None }
+}
+
+/// With shards, a task is only acknowledged once they have computed it, so none waits for indexing.
+fn list_unfinished_tasks(state: &TaskState, now: TimestampMicros) -> Vec<ArchivedTask> {
+    let mut tasks = state.get_replay_tasks_from(state.next_unfinished_task_uid()).peekable();
+    // Another node's clock has set the timestamp, and may be ahead.
+    let is_slow = |task: &&ReplayTask| now.abs_diff(task.enqueued_at) >= MIN_UNFINISHED_AGE_MICROS;
+    if state.uses_decisions() || !tasks.peek().is_some_and(is_slow) {
+        return Vec::new();
+    }
+    let mut inline_bytes = 0;
+    let tasks = tasks.take(MAX_PAGE_TASK_COUNT).take_while(|task| {
+        let size_bytes = task.payload.map(|payload| payload.size_bytes);
+        inline_bytes += size_bytes.filter(|size| *size <= MAX_INLINE_PAYLOAD_BYTES).unwrap_or(0);
+        inline_bytes <= MAX_PAGE_PAYLOAD_BYTES
+    });
+    let build_task = |task: &ReplayTask| {
+        let version = state.find_replay_batch(task.uid).map(|batch| batch.engine_version);
+        let mut archived = build_archived_task(state, task);
+        archived.replay.engine_version =
+            version.or(task.engine_version).or(Some(state.cluster_version()));
+        archived
+    };
+    tasks.map(build_task).collect()
+}
+
 /// Leaves `covered_until` at the time of the first task that the page lacks.
 fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage {
     let floor = state.retention().floor;
@@ -235,16 +276,10 @@ fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage
             (page.has_more, next_task_uid) = (true, batch.first_task_uid);
             break;
         }
-        let tasks = Vec::from_iter(state.get_replay_tasks(batch).map(|task| {
-            let mut replay = task.clone();
-            replay.payload = replay.payload.filter(|_| replay.operation.is_some());
-            payload_bytes += replay.payload.map_or(0, |payload| payload.size_bytes);
-            let record = state.get_task(task.uid);
-            let key = task.client_key.as_deref().filter(|_| record.is_none());
-            let summary = key.and_then(|key| state.find_idempotent_task(key).ok()?);
-            let summary = summary.filter(|summary| summary.uid == task.uid);
-            ArchivedTask { replay, record, summary, inline_payload: None }
-        }));
+        let tasks = state.get_replay_tasks(batch).map(|task| build_archived_task(state, task));
+        let tasks = Vec::from_iter(tasks);
+        let payloads = tasks.iter().filter_map(|task| task.replay.payload);
+        payload_bytes += payloads.map(|payload| payload.size_bytes).sum::<u64>();
         task_count += tasks.len();
         let (uid, engine_version) = (batch.uid, batch.engine_version);
         page.batches.push(ArchivedBatch {

@@ -75,7 +75,10 @@ pub struct Timeline {
     skipped_uids: Vec<std::ops::Range<TaskUid>>,
     /// The tasks in the generation's task state. They may not have been finished.
     known_tasks: VecDeque<(ArchivedTask, u32)>,
-    /// The known tasks that were not finished, until the archive or the cluster gives their outcome.
+    /// Tasks that were archived before they finished. They may be of a history that was lost since.
+    pending_tasks: VecDeque<ArchivedTask>,
+    /// The known and pending tasks that were not finished, until the archive or the cluster gives their
+    /// outcome.
     unfinished_uids: BTreeSet<TaskUid>,
     archived_tasks: VecDeque<(ArchivedTask, u32)>,
     /// The batches of `archived_tasks`, and those of the last task that was read.
@@ -148,12 +151,41 @@ impl Timeline {
             next_task_uid,
             skipped_uids: state.skipped_task_uids().to_vec(),
             known_tasks: known_tasks.collect(),
+            pending_tasks: VecDeque::new(),
             unfinished_uids: unfinished_tasks.map(|task| task.uid).collect(),
             archived_tasks: VecDeque::new(),
             archived_batches: VecDeque::new(),
             archive_files,
         };
         Ok((timeline, state))
+    }
+
+    /// Continues the timeline with the tasks that were archived before they finished.
+    pub(super) fn include_unfinished_tasks(&mut self) -> Result<(), BackupError> {
+        self.pending_tasks = self.catalog.read_unfinished_tasks()?.into();
+        Ok(())
+    }
+
+    /// Returns the pending task `uid` if it continues the tasks before it, or shows that `known` was
+    /// canceled or failed after the generation.
+    fn take_pending_task(
+        &mut self,
+        uid: TaskUid,
+        known: Option<&ArchivedTask>,
+    ) -> Option<(ArchivedTask, u32)> {
+        while self.pending_tasks.pop_front_if(|task| task.replay.uid < uid).is_some() {}
+        let task = self.pending_tasks.pop_front_if(|task| task.replay.uid == uid)?;
+        let (enqueued_at, version) = (task.replay.enqueued_at, task.replay.engine_version?);
+        if let Some(known) = known {
+            let is_withdrawn = task.replay.operation.is_none() && known.replay.operation.is_some();
+            return (is_withdrawn && known.replay.enqueued_at == enqueued_at)
+                .then_some((task, version));
+        }
+        // Within one history, task uids and timestamps increase together.
+        self.last_task.is_none_or(|(_, time)| time < enqueued_at).then(|| {
+            self.unfinished_uids.insert(uid);
+            (task, version)
+        })
     }
 
     /// Moves the start of the timeline to the checkpoint that holds `index_uid`, and returns it.
@@ -258,6 +290,7 @@ impl Timeline {
         }
         let is_next = |(task, _): &mut (ArchivedTask, u32)| task.replay.uid == uid;
         let known = self.known_tasks.pop_front_if(is_next);
+        let known = self.take_pending_task(uid, known.as_ref().map(|(task, _)| task)).or(known);
         let archived = self.archived_tasks.pop_front_if(is_next);
         if archived.is_some() {
             self.unfinished_uids.remove(&uid);

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use lockstep_verify::{Cluster, Method, wait_until};
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Cluster, Method, is_task_finished, wait_until};
 use serde_json::{Value, json};
 use tokio::process::Command;
 
@@ -13,6 +13,7 @@ use crate::catalog::*;
 use crate::create_options;
 use crate::disaster_recovery::{parse_number_after, run_on_data_directory};
 use crate::undo::*;
+use crate::undo_failed_tasks::delay_batch;
 use crate::undo_outcomes::{pin_tasks, read_ids, take_backup, undo_tasks};
 
 /// Waits until the backup's subdirectory `name` has `min_count` records, and returns them in order.
@@ -317,5 +318,45 @@ async fn only_a_restore_under_new_names_needs_a_confirmation() -> Result<()> {
         assert_eq!(Path::new(&directory).exists(), is_accepted);
         assert!(error.is_none_or(|error| error.to_string().contains("--separate-cluster")));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn archive_has_the_acknowledged_tasks_that_are_not_applied_yet() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    let uid = client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..1)).await?;
+    let batch_uid = client.wait_for_task(uid).await?["batchUid"].as_u64().context("no batch")?;
+    delay_batch(&mut cluster, 0, batch_uid + 1).await?;
+    // The payload of the first is a file.
+    client.submit_task(Method::POST, DOCUMENTS_PATH, &generate_parts(1..400)).await?;
+    let uid = client.submit_task(Method::DELETE, DOCUMENTS_PATH, &json!({})).await?;
+    cluster.run_command(&["cluster", "fail-task", &uid.to_string(), "--url", &client.url]).await?;
+    let last_uid =
+        client.submit_task(Method::POST, DOCUMENTS_PATH, &generate_parts(400..401)).await?;
+    let name = cluster.get_name(0);
+    wait_until("a copy has the last task", async || {
+        let directory = tempfile::tempdir()?;
+        let directory = directory.path().to_string_lossy();
+        let restore =
+            ["restore", &path, "--separate-cluster", "--name", &name, "--data-dir", &directory];
+        let output = cluster.run_command(&restore).await?;
+        ensure!(parse_number_after(&output, "Recovered tasks up to ")? == last_uid, "{output}");
+        Ok(())
+    })
+    .await?;
+    assert!(!is_task_finished(&client.get_json(&format!("/tasks/{last_uid}")).await?));
+    follower.kill().await?;
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    cluster.verify_convergence().await?;
+    assert_eq!(read_ids(&client).await?, Vec::from_iter(0..401));
+
+    fs::remove_file(Path::new(&path).join("unfinished-tasks"))?;
+    cluster.wipe_disk(0)?;
+    let error = run_on_data_directory(&cluster, 0, &["restore", &path]).await.unwrap_err();
+    assert_eq!(parse_number_after(&error.to_string(), "add `--until-task ")?, uid - 2);
     Ok(())
 }

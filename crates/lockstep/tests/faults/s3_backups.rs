@@ -32,7 +32,7 @@ struct Link {
     reset_count: AtomicU64,
     /// The time that each connection needs to send a byte.
     nanos_per_byte: AtomicU64,
-    /// Whether requests that delete objects are delayed, and whether one has been.
+    /// Whether requests that delete objects never complete, and whether one has been.
     holds_deletions: AtomicBool,
     has_held_deletion: AtomicBool,
 }
@@ -57,10 +57,11 @@ async fn forward_connection(mut client: TcpStream, address: SocketAddr, link: &L
                 link.reset_count.fetch_add(1, SeqCst);
                 break;
             }
-            let is_deletion = buffer[..length].starts_with(b"POST /backups?delete");
-            while is_deletion && link.holds_deletions.load(SeqCst) {
+            if buffer[..length].starts_with(b"POST /backups?delete")
+                && link.holds_deletions.load(SeqCst)
+            {
                 link.has_held_deletion.store(true, SeqCst);
-                tokio::time::sleep(Duration::from_millis(10)).await;
+                return Ok(true);
             }
             if let nanos @ 1.. = link.nanos_per_byte.load(SeqCst) {
                 tokio::time::sleep(Duration::from_nanos(nanos * length as u64)).await;
@@ -68,12 +69,21 @@ async fn forward_connection(mut client: TcpStream, address: SocketAddr, link: &L
             link.sent_bytes.fetch_add(length as u64, SeqCst);
             server_writer.write_all(&buffer[..length]).await?;
         }
-        anyhow::Ok(())
+        anyhow::Ok(false)
     };
-    tokio::select! {
-        result = forward_requests => result,
-        result = tokio::io::copy(&mut server_reader, &mut client_writer) => Ok(result.map(drop)?),
+    let is_held = tokio::select! {
+        result = forward_requests => result?,
+        result = tokio::io::copy(&mut server_reader, &mut client_writer) => result.map(|_| false)?,
+    };
+    if is_held {
+        // A response that keeps arriving causes no timeout.
+        client.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n").await?;
+        while link.holds_deletions.load(SeqCst) {
+            client.write_all(b" ").await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
+    Ok(())
 }
 
 async fn start_s3_server() -> Result<S3Server> {
