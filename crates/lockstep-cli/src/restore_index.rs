@@ -13,7 +13,7 @@ use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline, is_task_
 use lockstep_index::{Engine, EngineOptions, IndexView, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
 use lockstep_tasks::{FIRST_SHARD, TaskState};
-use lockstep_types::{BatchUid, Placement, TaskUid, WorkContext};
+use lockstep_types::{BatchUid, Checkpoint, Placement, TaskUid, WorkContext};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -142,6 +142,25 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
     result
 }
 
+/// Gives the empty `engine` the index of `selection`. Blocks.
+fn rebuild_index(
+    timeline: &mut Timeline,
+    checkpoint: Option<&Checkpoint>,
+    selection: &IndexSelection,
+    engine: &Engine,
+) -> Result<()> {
+    let files = checkpoint.iter().flat_map(|checkpoint| &checkpoint.files);
+    let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
+    timeline.install_checkpoint(checkpoint, engine, &|bytes| progress.inc(bytes))?;
+    progress.finish_and_clear();
+    let index_uid = &selection.index_uid;
+    ensure!(
+        engine.extract_whole_index(index_uid),
+        "`{index_uid}` was changing shards during the backup; take a new one"
+    );
+    Ok(timeline.replay_index(selection, Some(engine), || engine.compact_offline_copy())?)
+}
+
 impl IndexRestore<'_> {
     async fn run_steps(&self, retained: RetainedRange) -> Result<()> {
         let Options { backup, scratch_directory, selection, new_index_uid } = self.options;
@@ -161,19 +180,15 @@ impl IndexRestore<'_> {
         let scratch =
             tempfile::Builder::new().prefix("lockstep-restore-").tempdir_in(scratch_directory)?;
         let engine = Engine::open(&scratch.path().join("indexes"), EngineOptions::default())?;
-        tokio::task::block_in_place(|| {
-            let files = checkpoint.iter().flat_map(|c| &c.files);
-            let progress = create_progress_bar(files.map(|file| file.size_bytes).sum())?;
-            timeline
-                .install_checkpoint(checkpoint.as_deref(), &engine, &|bytes| progress.inc(bytes))?;
-            progress.finish_and_clear();
-            ensure!(
-                engine.extract_whole_index(index_uid),
-                "`{index_uid}` was changing shards during the backup; take a new one"
-            );
-            let run_merges = || engine.compact_offline_copy();
-            anyhow::Ok(timeline.replay_index(selection, Some(&engine), run_merges)?)
-        })?;
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let rebuilt_selection = selection.clone();
+        // This task must renew the pin and handle signals meanwhile, and the exit must not wait.
+        std::thread::spawn(move || {
+            let result =
+                rebuild_index(&mut timeline, checkpoint.as_deref(), &rebuilt_selection, &engine);
+            drop(sender.send(result.map(|()| (timeline, engine))));
+        });
+        let (timeline, engine) = receiver.await.context("the rebuild has panicked")??;
         drop(lock);
         let version = engine.get_version().context("the rebuilt index is not published")?;
         let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;

@@ -17,6 +17,7 @@ use super::fork_check::ArchiveValidator;
 use super::format::{ArchivedTask, Generation, get_enqueued_at};
 
 /// The tasks that rebuild one index.
+#[derive(Clone)]
 pub struct IndexSelection {
     pub index_uid: String,
     pub until_task_uid: Option<TaskUid>,

@@ -1,13 +1,13 @@
 //! What the backup commands refuse, and what a restore reports.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use lockstep_verify::{Cluster, Method};
+use lockstep_verify::{Cluster, Method, wait_until};
 use serde_json::json;
 use tokio::process::Command;
 
 use crate::backup_history::wait_for_records;
-use crate::catalog::{RETENTION_FLOOR, wait_for_status_number};
+use crate::catalog::{DOCUMENTS_PATH, RETENTION_FLOOR, generate_parts, wait_for_status_number};
 use crate::disaster_recovery::run_on_data_directory;
 use crate::forked_history::add_parts;
 use crate::undo::*;
@@ -144,5 +144,46 @@ async fn corrupt_last_archive_file_fails_a_restore_only_if_no_generation_covers_
             }
         }
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn signal_ends_an_undo_that_is_reading_the_backup() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    let earlier_files = wait_for_records(&cluster, "files", 1).await?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..900)).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    // Opening this payload blocks forever.
+    let files = wait_for_records(&cluster, "files", 2).await?;
+    let payload = files.iter().find(|file| !earlier_files.contains(file)).context("no payload")?;
+    std::fs::remove_file(payload)?;
+    ensure!(Command::new("mkfifo").arg(payload).status().await?.success());
+
+    let scratch = tempfile::tempdir()?;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+    command.args([
+        "restore-index",
+        &path,
+        "--index=catalog",
+        "--url",
+        &client.url,
+        "--scratch-dir",
+    ]);
+    command.arg(scratch.path()).env("LOCKSTEP_MASTER_KEY", MASTER_KEY).kill_on_drop(true);
+    let mut process = command.spawn()?;
+    wait_until("the rebuild has begun", async || {
+        ensure!(std::fs::read_dir(&scratch)?.next().is_some());
+        Ok(())
+    })
+    .await?;
+    let signal = format!("kill -TERM {}", process.id().context("the command has ended")?);
+    ensure!(Command::new("sh").args(["-c", &signal]).status().await?.success());
+    let status = tokio::time::timeout(lockstep_verify::DEFAULT_TIMEOUT, process.wait()).await??;
+    assert_eq!(status.code(), Some(1));
+    assert_eq!(read_ids(&client).await?, Vec::from_iter(0..900));
     Ok(())
 }
