@@ -76,3 +76,10 @@ lengths and values. Without an index on the key, each batch scans the table.
 
 A search can still see part of a transaction. One task cannot both write rows and delete ids, and a
 request is bounded while a transaction is not.
+
+## The generated test
+
+Its first version failed once in eight runs with an older row. It read through the load balancer, and two
+fresh replicas can differ by an unfinished task: six instrumented runs saw `lastAppliedTaskUid` step back
+five times, once with older rows, and never an older row otherwise. The test now compares states in task
+order.

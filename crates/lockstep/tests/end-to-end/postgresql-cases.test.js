@@ -457,3 +457,14 @@ test("an unavailable cluster does not block a shutdown of PostgreSQL", async (co
   await fixture.postgresql.start();
   await fixture.checkEqualCopy();
 });
+
+// A known issue: the rows and the deletions of a transaction are separate tasks.
+test("expected to fail: no read sees part of a transaction", async (context) => {
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  const counts = [];
+  fixture.onWrite = async () => counts.push((await readDocuments(cluster.url, "parts")).length);
+  await fixture.runSql("UPDATE parts SET id = 101 WHERE id = 1");
+  await fixture.checkEqualCopy();
+  const checkAtomicity = () => assert.equal(Math.max(...counts), 100, "a part has two documents");
+  assert.throws(checkAtomicity, /a part has two documents/);
+});
