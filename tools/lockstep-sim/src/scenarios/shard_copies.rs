@@ -198,3 +198,18 @@ fn checkpoint_of_a_decided_batch_is_used_once_the_leader_has_finished_it() {
         simulation.assert_shard_takes_writes();
     });
 }
+
+/// A known bug: an index cannot return to the batch before a lost task, even one of another shard.
+#[test]
+#[should_panic(expected = "the shard stays down")]
+fn shard_continues_although_all_its_checkpoints_have_a_lost_task() {
+    run_cluster(VOTERS.len(), |simulation, _, _| {
+        simulation.lose_write(true);
+        simulation.stop_hosts(&MEMBERS);
+        simulation.request_trust(0).unwrap();
+        simulation.restart_members_without_logs();
+        simulation.run_for_millis(15_000);
+        assert!(MEMBERS.into_iter().all(|index| simulation.has_intact_checkpoint(index)));
+        assert!(simulation.is_fresh(MEMBERS[0]), "the shard stays down");
+    });
+}
