@@ -24,6 +24,7 @@ lose only other entries, or whose members were down.
 **Not covered.** If the members are unreachable during `trust-disk`, or the history forks without it, and all
 their checkpoints have lost tasks, the shard stays down until a restore. Its files are kept. The same holds
 if the image ends between the start and the decision of the checkpoint's batch, and that involves the shard.
+`shard_copies::shard_continues_although_all_its_checkpoints_have_a_lost_task` is expected to fail.
 
 **Tests.** `forked_history::shard_keeps_its_index_through_a_fork_of_another_shard` on processes, three
 scenarios of `shard_copies`, and `files::tests::reuse_of_a_file_changes_no_other_link_and_is_no_modification`.

@@ -27,6 +27,7 @@ The audit of the other places that discard state:
 **Tests.** `shard_copies::majority_with_full_disks_keeps_its_checkpoints`, and
 `minority_with_a_full_disk_replaces_its_checkpoint` for the other direction. The simulator checks the rule at
 every deletion (`checker/copies.rs`), and its runs with shards fill the disks of most members of a shard.
+200 such seeds passed, but none deleted a usable checkpoint, so only the two scenarios exercise the invariant.
 
 **Cost.** A member with a full disk waits for space while another of three members is down, unless it is
 below the retention floor. A read replica waits for space while there is no leader.
