@@ -9,7 +9,7 @@ repeated on 20 shared cores of a 32-core machine, with 32 test threads, at load 
 
 | Test | Cause | Fix |
 | --- | --- | --- |
-| `query_counts_and_refused_writes_cover_all_nodes` | It killed node 2, which is its client's node if node 1 leads | It uses node 0, and local searches |
+| `query_counts_and_refused_writes_cover_all_nodes` | It killed node 2, which is its client's node if node 1 leads | It uses node 0, and local searches. `a_forwarded_query_counts_once` covers the others |
 | `rolling_restart_fails_no_request` | Other tests stalled its nodes. See below | It accepts one documented refusal, no other cluster runs beside it, and CI keeps test data in memory |
 | `overwritten_column_changes_no_answer` | The repaired node installed a peer's checkpoint from before the task, and the test accepted its first local answer | It skips stale answers from before that task |
 | `transfer_resumes_after_the_receiver_is_killed` | A bug: the 18 s of a first transfer counted as replay without progress, so a second snapshot followed after 1.5 s | Every completed transfer starts a new period of replay |
@@ -37,16 +37,22 @@ failures were the documented refusal of a write that a conflicting one had overt
 
 Once in about 500 restarts, a read lost its connection in the millisecond in which the node closed its listener. Linux resets a
 connection that is established between the last `accept` and the `close`, and a preempted thread widens that gap. The node's health checks have
-then failed for 3 s, so a load balancer sends it nothing. This is not fixed. A socket filter that drops SYNs before the last `accept` would
-close the gap, and delay those clients by a retransmission of 1 s instead. It was not built.
+then failed for 3 s, so a load balancer sends it nothing. A socket filter [now closes the gap](bugs/listener-close-resets-connection.md).
 
 A restarted node's first write is the most exposed. Under load it took a median of 72 ms and the second 31 ms (40 restarts), probably because it opens the
-connection to the leader. Opening that connection before the node listens was not tried.
+connection to the leader. A node now opens that connection before it listens. The gain of that alone was not measured.
 
 A test that forbids a documented refusal is wrong, so this test and `next_release` now accept that refusal if the history has the write
 that it names: on the same index, and in progress at the same time, for at most 5% of the writes. That is less strict, and would miss some of the [five causes](bugs/rolling-restart-refuses-writes.md)
 that the test once found, so its old form remains as the ignored `rolling_restart_lets_no_write_overtake_another`. The table has the old form.
 The new form passed 12 of 12 runs at the highest weight. It failed 8 of 10 as five copies beside eight other clusters, on the timeouts of 1 s and 3 s.
+
+That form accepted any concurrent write of the index as the cause. It now needs a write that was sent later and shares an id, or conflicts
+with all, and keeps the bound of 5%. The simulator's `rolling_restart_refuses_no_conflicting_write` accepts no refusal. With both fixes
+above, data on a disk that compilers also used, and load averages of 63 to 138, the test passed 5 of 5 runs, and the form that accepts no refusal
+11 of 12. That failure had one overtaken write and reads that timed out, in the minute in which the disk was 90% full of build output.
+
+The power loss tests and the random schedule without shards keep their data under `target/`, so CI runs them with real fsyncs.
 
 ## Other runs
 
