@@ -53,9 +53,16 @@ export async function sendRequest(path, signal, body, headers) {
   throw new Error(message, { cause: error.code });
 }
 
+/**
+ * Keeps the digits of an integer that a `number` would round.
+ * @type {(key: string, value: unknown, context?: {source?: string}) => unknown}
+ */
+const reviveInteger = (_, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+
 /** @type {<T>(path: string, signal: AbortSignal, body?: object, headers?: HeaderValues) => Promise<T>} */
 export const fetchJson = async (path, signal, body, headers) =>
-  (await sendRequest(path, signal, body, headers)).json();
+  JSON.parse(await (await sendRequest(path, signal, body, headers)).text(), reviveInteger);
 
 /**
  * Returns `undefined` if the API key does not allow `request`.

@@ -1,7 +1,14 @@
 // The live cluster view.
 
 import { fetchJson, ignoreForbidden, sendRequest } from "./api.js";
-import { createBadge, createCard, createElement, createTable, setContent } from "./dom.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createFreshnessBadge,
+  createTable,
+  setContent,
+} from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
 import { findLatencyBoundsMs } from "./latency.js";
 import { TimePlot } from "./plot.js";
@@ -63,7 +70,9 @@ function createWriteState(cluster) {
   if (!members.length) return createBadge("warning", "this node has not joined a cluster");
   if (!hasMajority(cluster)) return createBadge("failure", "no majority: writes are refused");
   if (quorum.waitingFor) return createBadge("failure", "no verified majority: writes wait");
-  const suspendedIds = cluster.shards.filter(({ isSuspended }) => isSuspended).map(({ id }) => id);
+  const suspendedIds = cluster.shards
+    .filter((shard) => refusesWrites(cluster, shard))
+    .map(({ id }) => id);
   if (suspendedIds.length) {
     return createBadge("failure", `writes to ${formatShards(suspendedIds)} are refused`);
   }
@@ -127,21 +136,34 @@ function createMemberTable(cluster) {
   return createTable(headings, members.map(createRow));
 }
 
+/** @type {(cluster: Cluster, shard: Shard) => Member[]} */
+const listLiveMembers = ({ members }, { id }) =>
+  members.filter((it) => it.shard === id && it.replica);
+
+/** @type {(cluster: Cluster, shard: Shard) => boolean} */
+const refusesWrites = (cluster, shard) =>
+  shard.isSuspended || listLiveMembers(cluster, shard).length < Math.min(2, shard.members.length);
+
 /** @type {(cluster: Cluster) => HTMLElement} */
-function createShardTable({ shards, members }) {
+function createShardTable(cluster) {
+  const hasQuorum = hasMajority(cluster) && !cluster.quorum.waitingFor;
   /** @type {(shard: Shard) => Content[]} */
   const createRow = (shard) => {
-    const freshCount = members.filter((it) => it.shard === shard.id && it.replica?.hasLease).length;
+    const liveMembers = listLiveMembers(cluster, shard);
+    const freshCount = liveMembers.filter(({ replica }) => replica?.hasLease).length;
     return [
       createElement("span", "name", String(shard.id)),
-      shard.isSuspended ? createBadge("failure", "suspended") : createBadge("success", "accepted"),
+      hasQuorum && !refusesWrites(cluster, shard)
+        ? createBadge("success", "accepted")
+        : createBadge("failure", "refused"),
+      liveMembers.length ? createFreshnessBadge(!freshCount) : createBadge("failure", "refused"),
       `${freshCount} of ${shard.members.length}`,
       formatBytes(shard.documentBytes),
       createElement("div", "long-text", shard.indexUids.join(", ")),
     ];
   };
-  const headings = ["Shard", "Writes", "Fresh members", "Documents", "Indexes"];
-  return createTable(headings, shards.map(createRow));
+  const headings = ["Shard", "Writes", "Searches", "Fresh members", "Documents", "Indexes"];
+  return createTable(headings, cluster.shards.map(createRow));
 }
 
 /** @type {(zone: CriticalZone) => string} */

@@ -30,10 +30,17 @@ export function listChosenFacets() {
   return [...new Set(parameterNames.map((name) => name.slice(name.indexOf(".") + 1)))];
 }
 
+/**
+ * A point or a comma is the decimal mark. Returns `NaN` for `1,049`, which has two readings.
+ * @type {(text: string) => number}
+ */
+const parseBound = (text) =>
+  !text.trim() || /^-?[1-9]\d{0,2},\d{3}$/.test(text.trim()) ? NaN : Number(text.replace(",", "."));
+
 /** @type {(name: string) => string[]} */
 const listBoundConditions = (name) =>
   Object.entries(BOUND_OPERATORS).flatMap(([bound, operator]) => {
-    const value = parseFloat(getParameter(`${bound}.${name}`));
+    const value = parseBound(getParameter(`${bound}.${name}`));
     return Number.isFinite(value) ? [`${quoteText(name)} ${operator} ${value}`] : [];
   });
 
@@ -87,8 +94,7 @@ function createChoice(name, value, count) {
 /** @type {(name: string, bound: string, label: string, limit: number | undefined) => HTMLElement} */
 const createBoundInput = (name, bound, label, limit) =>
   setAttributes(createElement("input", ""), {
-    type: "number",
-    step: "any",
+    inputmode: "decimal",
     name: `${bound}.${name}`,
     placeholder: limit ?? "",
     "aria-label": `${label} ${name}`,
@@ -104,10 +110,15 @@ export async function createFacet(uid, name, base, result, signal) {
   const chosenValues = listChosenValues(name);
   const hasMore = counts.size > MAX_VALUE_COUNT;
   const isNumeric = range && [...counts.keys()].every((value) => Number.isFinite(Number(value)));
-  if (listBoundConditions(name).length || (isNumeric && hasMore && !chosenValues.length)) {
+  const bounds = Object.keys(BOUND_OPERATORS).map((it) => getParameter(`${it}.${name}`));
+  if (bounds.some(Boolean) || (isNumeric && hasMore && !chosenValues.length)) {
     const minimum = createBoundInput(name, "min", "Minimum", range?.min);
     const maximum = createBoundInput(name, "max", "Maximum", range?.max);
-    return createCard(name, createElement("div", "range", minimum, "to", maximum));
+    const errors = bounds
+      .filter((text) => text && !Number.isFinite(parseBound(text)))
+      .map((text) => `\`${text}\` is not applied. Enter a number without thousands separators.`)
+      .map((message) => createElement("p", "failure", message));
+    return createCard(name, createElement("div", "range", minimum, "to", maximum), ...errors);
   }
 
   const query = getParameter(QUERY_PREFIX + name);

@@ -99,7 +99,8 @@ async function renderListing([singular, path], signal, headings, createRow, othe
 
 /** @type {(signal: AbortSignal) => Promise<HTMLElement[]>} */
 async function createRefusedWrites(signal) {
-  if (["tasksFrom", "taskUid", "status"].some(getParameter)) return [];
+  if (["tasksFrom", "taskUid"].some(getParameter)) return [];
+  if (!["", "failed"].includes(getParameter("status"))) return [];
   /** @type {{results: RefusedWrite[]} | undefined} */
   const report = await ignoreForbidden(fetchJson("refused-writes", signal));
   const indexUid = getParameter("taskIndex").trim();

@@ -37,9 +37,9 @@ function clearOutput() {
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
 }
 
-/** @type {(error: Error | undefined) => void} */
-function showError(error) {
-  if (error) clearOutput();
+/** @type {(error: Error | undefined, keepsOutput?: boolean) => void} */
+function showError(error, keepsOutput) {
+  if (error && !keepsOutput) clearOutput();
   const links = error instanceof ConnectionError ? createNodeLinks() : [];
   setContent("error", error?.message ?? "", ...links);
   getElement("error", HTMLElement).hidden = !error;
@@ -75,7 +75,11 @@ async function refreshView() {
     link.ariaCurrent = link.matches(`[href="#${view}"]`) ? "page" : null;
   copyParametersToControls();
 
-  const showDelay = () => showError(new ConnectionError(`Waiting for ${location.host}…`));
+  const showDelay = () => {
+    // Hits and tasks stay readable without their claim to be fresh. A cluster's health does not.
+    setContent("summary");
+    showError(new ConnectionError(`Waiting for ${location.host}…`), view !== "cluster");
+  };
   requestEvents.addEventListener("delay", showDelay, { signal });
   const error = await VIEWS.get(view)?.(signal).catch((error) => error);
   requestEvents.removeEventListener("delay", showDelay);

@@ -9,10 +9,10 @@ import {
   getElement,
   setContent,
 } from "./dom.js";
-import { addChoices, createFacet, listChosenFacets } from "./facets.js";
+import { addChoices, createFacet, listChosenFacets, quoteText } from "./facets.js";
 import { MATCH_DELIMITER, createValue, formatCount, formatDuration } from "./format.js";
 import { getIndexPath, selectIndex } from "./indexes.js";
-import { getParameter } from "./state.js";
+import { getParameter, updateParameters } from "./state.js";
 import { VEHICLE_FACETS, createVehicleSelector, getVehicleFilter } from "./vehicle.js";
 
 /** @import { FacetResult, Selection } from "./facets.js" */
@@ -31,6 +31,7 @@ import { VEHICLE_FACETS, createVehicleSelector, getVehicleFilter } from "./vehic
 
 const DEFAULT_MAX_TOTAL_HITS = 1000;
 const DEFAULT_MAX_FACET_VALUES = 100;
+const PAGE_SIZE = 20;
 const MAX_FACET_COUNT = 12;
 const MAX_ARRAY_LENGTH = 6;
 const FACET_CACHE_DURATION_MS = 30_000;
@@ -93,16 +94,63 @@ const createPageButtons = (page, pageCount) => [
 ];
 
 /**
+ * The primary key may not be displayed.
+ * @type {(result: Result) => string[]}
+ */
+const listIds = ({ hits, metadata }) =>
+  hits.map((hit, index) => String(hit[metadata.primaryKey] ?? `#${index}`));
+
+/**
+ * Returns the page that has the open document, or 0.
+ * @type {(query: object, primaryKey: string, hitCount: number, signal: AbortSignal) => Promise<number>}
+ */
+async function findOpenPage(query, primaryKey, hitCount, signal) {
+  const ids = { page: 1, hitsPerPage: hitCount, attributesToRetrieve: [primaryKey] };
+  const queries = [{ ...query, ...ids, facets: [], attributesToHighlight: [] }];
+  /** @type {MultiSearchResponse} */
+  const { results } = await fetchJson("multi-search", signal, { queries });
+  const index = results[0].hits.findIndex(
+    (hit) => String(hit[primaryKey]) === getParameter("document"),
+  );
+  return Math.floor(index / PAGE_SIZE) + 1;
+}
+
+/** @type {() => string[]} */
+const getPriceLists = () =>
+  getParameter("priceLists")
+    .split(",")
+    .map((list) => list.trim())
+    .filter(Boolean);
+
+/** @type {(settings: Settings | undefined, signal: AbortSignal) => Promise<string[]>} */
+async function describeEmptyLists(settings, signal) {
+  const indexUid = settings?.priceListIndex;
+  const lists = getPriceLists();
+  if (!indexUid || !lists.length) return [];
+  const queries = lists.map((list) => ({
+    indexUid,
+    filter: `list = ${quoteText(list)}`,
+    limit: 1,
+  }));
+  /** @type {MultiSearchResponse | undefined} */
+  const response = await ignoreForbidden(fetchJson("multi-search", signal, { queries }));
+  return lists
+    .filter((_, index) => response && !response.results[index].hits.length)
+    .map((list) => `The price list \`${list}\` has no rows, so it changes no price. `);
+}
+
+/**
  * Returns the summaries of the hits, or all of the one that is open.
  * @type {(result: Result) => HTMLElement[]}
  */
-function createHits({ hits, metadata }) {
-  // The primary key may not be displayed.
-  const ids = hits.map((hit, index) => String(hit[metadata.primaryKey] ?? `#${index}`));
+function createHits(result) {
+  const [{ hits }, ids] = [result, listIds(result)];
   const openId = getParameter("document");
   if (openId) {
     const hit = hits[ids.indexOf(openId)];
-    const content = hit ? createValue(hit._formatted ?? hit) : `This page no longer has ${openId}.`;
+    const content = hit
+      ? createValue(hit._formatted ?? hit)
+      : `No page of this search has ${openId} now.`;
     return [
       createCard(
         "",
@@ -131,7 +179,7 @@ export async function renderSearch(signal) {
   const filterText = getParameter("filter").trim();
   try {
     await renderResults(uid, settings, filterText, signal);
-    setContent("notice");
+    setContent("notice", ...(await describeEmptyLists(settings, signal)));
   } catch (error) {
     if (!(error instanceof Error && error.cause === "invalid_search_filter")) throw error;
     const validText =
@@ -140,7 +188,11 @@ export async function renderSearch(signal) {
     const effect = validText
       ? `The hits are filtered by \`${validText}\`.`
       : "The filter is not applied.";
-    setContent("notice", `${effect} ${error.message}`);
+    setContent(
+      "notice",
+      ...(await describeEmptyLists(settings, signal)),
+      `${effect} ${error.message}`,
+    );
   }
 }
 
@@ -158,11 +210,7 @@ async function renderResults(uid, settings, filterText, signal) {
   const hiddenCount = otherNames.filter((name) => !names.includes(name)).length;
 
   const filter = [filterText, ...getVehicleFilter()].filter(Boolean);
-  const priceLists = getParameter("priceLists")
-    .split(",")
-    .map((list) => list.trim())
-    .filter(Boolean);
-  const base = { q: getParameter("q"), filter, priceLists };
+  const base = { q: getParameter("q"), filter, priceLists: getPriceLists() };
   const page = Number(getParameter("page")) || 1;
   const common = { indexUid: uid, sortFacetValuesBy: "count" };
   const queries = [
@@ -170,6 +218,7 @@ async function renderResults(uid, settings, filterText, signal) {
       ...common,
       ...addChoices(base),
       page,
+      hitsPerPage: PAGE_SIZE,
       sort: [getParameter("sort")].filter(Boolean),
       facets: names,
       attributesToHighlight: ["*"],
@@ -198,6 +247,19 @@ async function renderResults(uid, settings, filterText, signal) {
   lastSearch = { body, uid, filterText };
   const facetPageSize = settings?.faceting.maxValuesPerFacet ?? DEFAULT_MAX_FACET_VALUES;
   const [result] = response.results;
+  const maxHitCount = settings?.pagination.maxTotalHits ?? DEFAULT_MAX_TOTAL_HITS;
+  if (getParameter("document") && !listIds(result).includes(getParameter("document"))) {
+    const openPage = await findOpenPage(
+      queries[0],
+      result.metadata.primaryKey,
+      result.totalHits,
+      signal,
+    );
+    if (openPage && openPage !== page) {
+      updateParameters((parameters) => parameters.set("page", String(openPage)));
+      return renderResults(uid, settings, filterText, signal);
+    }
+  }
   /** @type {(name: string) => Result} */
   const findFacetResult = (name) => response.results[chosenNames.indexOf(name) + 1];
   const [total, vehicleSelector, facets] = await Promise.all([
@@ -212,6 +274,9 @@ async function renderResults(uid, settings, filterText, signal) {
     createFreshnessBadge(response.stale),
     ` ${total} in ${formatDuration(result.processingTimeMs)}`,
     result.totalPages > 1 || page > 1 ? ` · page ${page} of ${result.totalPages}` : "",
+    result.totalHits >= maxHitCount
+      ? ` · \`maxTotalHits\` ends the pages at hit ${maxHitCount.toLocaleString("en")}`
+      : "",
     ` · includes every task up to ${response.lastAppliedTaskUid}`,
     ` · at most ${formatDuration(response.stalenessMs)} old`,
   );

@@ -47,6 +47,7 @@ pub fn build_settings() -> Value {
         "searchableAttributes": ["name", "partNumber", "crossReferences", "brand", "category", "description"],
         "partNumberAttributes": ["partNumber", "crossReferences"],
         "filterableAttributes": ["brand", "category", "price", "fits", "stock"],
+        "elementAttributes": {"stock": {}},
         "sortableAttributes": ["price"],
         "priceListIndex": "prices",
     })

@@ -275,6 +275,16 @@ async fn dev_cluster_with_shards_applies_the_lists_of_the_sample() -> Result<()>
             prices.push(body["hits"][0]["price"].as_f64());
         }
         assert!(prices[1].is_some() && prices[1] < prices[0], "{prices:?}");
+        // The console's facets send the first filter.
+        let mut totals = Vec::new();
+        for filter in [
+            "stock.warehouse = ATL AND stock.quantity >= 30",
+            "stock.{warehouse = ATL AND quantity >= 30}",
+        ] {
+            let path = format!("/indexes/parts/documents?limit=0&filter={filter}");
+            totals.push(client.get_json(&path).await?["total"].as_u64());
+        }
+        assert!(totals[0] > Some(0) && totals[0] == totals[1], "{totals:?}");
         kill_process(Pid::from_raw(dev.id().unwrap() as i32).unwrap(), Signal::INT)?;
         assert!(timeout(DEFAULT_TIMEOUT, dev.wait()).await??.success());
     }

@@ -58,6 +58,16 @@ before(async () => {
   };
   const lines = ["911", ..."ABCDEFGHIJ"].map((line, index) => ({ id: index + 1, line }));
   await cluster.runTask("POST", "/indexes/rich/documents", [{ id: 0, ...richPart }, ...lines]);
+  await cluster.runTask("PATCH", "/indexes/rows/settings", {
+    priceListFormat: { attribute: "price" },
+  });
+  await cluster.runTask("POST", "/indexes/rows/documents", [{ id: 1, list: "north", factor: 0.5 }]);
+  await cluster.runTask("PATCH", "/indexes/shop/settings", { priceListIndex: "rows" });
+  await fetch(`${cluster.url}/indexes/shop/documents`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${MASTER_KEY}`, "content-type": "application/json" },
+    body: '[{"id": 9007199254740992, "price": 10}, {"id": 9007199254740993, "price": 30}]',
+  });
   browser = await chromium.launch({
     executablePath: execSync("command -v chromium", { encoding: "utf8" }).trim(),
   });
@@ -282,6 +292,94 @@ for (const [name, viewport, usesProxy] of [
       await page.unrouteAll({ behavior: "ignoreErrors" });
     });
 
+    test("an id above 2^53 opens its own document", async (context) => {
+      const page = await openConsole(context, "?index=shop");
+      await page.getByRole("button", { name: "Open" }).nth(1).click();
+      await expectText(page, "#hits", /^id\s+9007199254740993\s+price\s+30\s+All hits$/);
+    });
+
+    test("a price list without rows is named", async (context) => {
+      const page = await openConsole(context, "?index=shop&priceLists=nort,north");
+      await expectText(page, "#notice", /^The price list `nort` has no rows[^`]*$/);
+      await expectText(page, "#hits", /price\s+15/);
+    });
+
+    test("a bound has a decimal comma, or is refused", async (context) => {
+      const page = await openConsole(context);
+      await page.getByLabel("Maximum price").pressSequentially("19,90");
+      await expectText(page, "#summary", / 20 hits/);
+      await page.getByLabel("Maximum price").fill("1,049");
+      await expectText(page, "#facets", /`1,049` is not applied/);
+    });
+
+    test("an open document follows its price to another page", async (context) => {
+      const page = await openConsole(context, "?sort=price:asc&document=0");
+      await expectText(page, "#hits", /oil filter.*price\s+0\s/s);
+      for (const price of [500.5, 0]) {
+        await cluster.runTask("PUT", "/indexes/parts/documents", [{ id: 0, price }]);
+        await expectText(page, "#hits", new RegExp(`oil filter.*price\\s+${price}\\s`, "s"));
+      }
+    });
+
+    test("the last page says why it is the last", async (context) => {
+      const page = await openConsole(context, "?page=50");
+      await expectText(page, "#summary", /1,500 hits.*`maxTotalHits` ends the pages at hit 1,000/);
+    });
+
+    test("an overdue request keeps the hits, and withdraws their freshness", async (context) => {
+      const page = await openConsole(context, "?q=oil");
+      await expectText(page, "#summary", /fresh/);
+      await page.route("**/*", (route) => sleep(3000).then(() => route.continue()));
+      await expectText(page, "#error", /Waiting for/);
+      await page.waitForFunction(() => {
+        const getText = (id) => document.getElementById(id).textContent;
+        return getText("error") && !getText("summary") && getText("hits").includes("oil filter");
+      });
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+    });
+
+    test("a shard shows whether its writes and searches are served", async (context) => {
+      const page = await openConsole(context, "#cluster");
+      let liveNames = [];
+      // The shards are written into a real response. Shard 0 has the voters.
+      await page.route("**/cluster", async (route) => {
+        const status = await (await route.fetch()).json();
+        const shardNames = [
+          ["a1", "a2", "a3"],
+          ["b1", "b2", "b3"],
+          ["c1", "c2", "c3"],
+        ];
+        const replica = { ...status.members[0].replica, hasLease: true };
+        status.shards = shardNames.map((members, id) => ({
+          id,
+          members,
+          isSuspended: false,
+          indexUids: [],
+          documentBytes: 0,
+        }));
+        status.members = shardNames.flatMap((names, shard) =>
+          names.map((name) => ({
+            ...status.members[0],
+            name,
+            shard,
+            role: shard ? "learner" : "follower",
+            replica: liveNames.includes(name) ? replica : null,
+          })),
+        );
+        await route.fulfill({ json: status });
+      });
+      const expectShards = (pattern) =>
+        waitUntil(async () => {
+          const badges = page.locator("#content table").first().locator(".badge");
+          assert.equal((await badges.allTextContents()).join(" "), pattern);
+        });
+      liveNames = ["a1", "a2", "b1"];
+      await expectShards("accepted fresh refused fresh refused refused");
+      liveNames = ["a1", "b1", "b2", "c1", "c2", "c3"];
+      await expectShards("refused fresh refused fresh refused fresh");
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+    });
+
     test("a refused upload is listed beside the tasks", async (context) => {
       await assert.rejects(cluster.call("POST", "/indexes/supplier/documents", "text"));
       const page = await openConsole(context, "#tasks");
@@ -291,6 +389,9 @@ for (const [name, viewport, usesProxy] of [
         /error instead of a task.*POST \/indexes\/supplier\/documents/s,
       );
       await expectFit(page, "refused-writes");
+      await page.getByLabel("Status").selectOption("failed");
+      await expectText(page, "#summary", / 1 task$/);
+      await expectText(page, "#content", /POST \/indexes\/supplier\/documents/);
     });
 
     test("long names and values fit the screen", async (context) => {
