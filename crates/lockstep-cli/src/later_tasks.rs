@@ -27,7 +27,7 @@ use tempfile::{NamedTempFile, TempPath};
 use super::Client;
 use super::backup::{RemoteCluster, is_transient, open_directory};
 use super::restore_requests::{RETRY_TIMEOUT, has_index, set_pin};
-use super::tasks::{TaskRequest, TaskSubmitter};
+use super::tasks::{TaskRequest, TaskSubmitter, retry_overtaken_write};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// After a shorter round, the swap is attempted.
@@ -345,7 +345,10 @@ impl<'a> LaterTasks<'a> {
             if offset > 0 {
                 tokio::time::sleep(SUBMISSION_INTERVAL * offset).await;
             }
-            submitter.submit_task(&repetition.request, &ProgressBar::hidden()).await
+            let progress = ProgressBar::hidden();
+            let submit = async || submitter.submit_task(&repetition.request, &progress).await;
+            // Only the tasks of `group` can have overtaken it.
+            retry_overtaken_write(submit, async || Ok(true)).await
         });
         for (uid, repetition) in join_all(submissions).await.into_iter().zip(group) {
             let task = RepeatedTask { uid: uid?, original_uid: repetition.original_uid };

@@ -25,7 +25,7 @@ use super::backup::{
 };
 use super::later_tasks::{Continuation, LaterTasks};
 use super::restore_requests::{RETRY_TIMEOUT, RetainedRange, find_resource, has_index, set_pin};
-use super::tasks::{TaskRequest, TaskSubmitter};
+use super::tasks::{TaskRequest, TaskSubmitter, is_overtaken, retry_overtaken_write};
 use super::{Client, ConnectionOptions, create_progress_bar};
 
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
@@ -139,7 +139,10 @@ pub async fn restore_index(options: RestoreIndexOptions) -> Result<()> {
         }
     }
     drop(restore.set_pin(None).await);
-    result
+    result.map_err(|error| match is_overtaken(&error) {
+        true => error.context("nothing was restored, and the index is unchanged"),
+        false => error,
+    })
 }
 
 /// Gives the empty `engine` the index of `selection`. Blocks.
@@ -381,7 +384,9 @@ impl IndexRestore<'_> {
         mut later_tasks: Option<&mut LaterTasks<'_>>,
     ) -> Result<()> {
         let mut run_upload_task = async |request: TaskRequest| {
-            let task = self.submitter.run_task(&request).await?;
+            // `verify_upload` detects the write of another client to the copy.
+            let upload = async || self.submitter.run_task(&request).await;
+            let task = retry_overtaken_write(upload, async || Ok(true)).await?;
             let uid = task["uid"].as_u64().context("the task has no `uid`")?;
             self.upload_task_uids.borrow_mut().push(uid);
             if let Some(later_tasks) = &mut later_tasks {

@@ -17,6 +17,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// An upload's timeout allows for this transfer rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 250_000;
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
+const MAX_OVERTAKEN_RETRY_COUNT: usize = 10;
 
 pub struct TaskRequest {
     pub method: Method,
@@ -169,6 +170,28 @@ impl<'a> TaskSubmitter<'a> {
             self.client.skip_failed_url(attempt).await;
         }
     }
+}
+
+/// Whether a write was refused with `write_overtaken`, the only conflict that a task route answers.
+pub fn is_overtaken(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<ResponseError>().is_some_and(|error| error.status == StatusCode::CONFLICT)
+}
+
+/// Repeats an overtaken `write` while `is_current` confirms that it reverts no other client's write.
+/// A change of leader alone can cause that refusal.
+pub async fn retry_overtaken_write<T>(
+    write: impl AsyncFn() -> Result<T>,
+    is_current: impl AsyncFn() -> Result<bool>,
+) -> Result<T> {
+    for _ in 0..MAX_OVERTAKEN_RETRY_COUNT {
+        match write().await {
+            Err(error) if is_overtaken(&error) && is_current().await? => {
+                eprintln!("Retrying: {error:#}")
+            }
+            result => return result,
+        }
+    }
+    write().await
 }
 
 /// Whether repeating the request cannot help.

@@ -21,10 +21,18 @@ pub struct ApiKey {
     /// For each node, shared with the key's tenant tokens. It needs cluster version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_searches_per_second: Option<NonZeroU32>,
+    /// The `Idempotency-Key` of the creation. It needs [`ApiKey::CREATION_KEY_VERSION`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub creation_key: Option<crate::IdempotencyKey>,
     pub expires_at: Option<TimestampMicros>,
     /// Set by the state machine, like `updated_at`.
     pub created_at: TimestampMicros,
     pub updated_at: TimestampMicros,
+}
+
+impl ApiKey {
+    /// A node of an earlier cluster version would create a second key for a repeated request.
+    pub const CREATION_KEY_VERSION: u32 = 5;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

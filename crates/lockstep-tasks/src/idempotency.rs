@@ -26,7 +26,18 @@ pub struct IdempotencyKey {
     pub is_generated: bool,
 }
 
+/// Hashes the `key` or the request of an [`IdempotencyKey`].
+pub fn compute_hash(bytes: &[u8]) -> [u8; 16] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
 impl IdempotencyKey {
+    /// Returns the `Idempotency-Key` `header` of `request` in the key space of its sender.
+    pub fn from_header(header: &str, api_key_uid: Option<&str>, request: &[u8]) -> Self {
+        let (key, request_hash) = (compute_hash(header.as_bytes()), compute_hash(request));
+        Self { key, request_hash, is_generated: false }.scope_to_api_key(api_key_uid)
+    }
+
     /// Returns the key in the key space of the API key `api_key_uid`, or of the master key.
     pub(crate) fn scope_to_api_key(self, api_key_uid: Option<&str>) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("lockstep idempotency key of an API key");
@@ -246,6 +257,11 @@ impl IdempotencyTable {
             record.task.uid
         );
         Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message))
+    }
+
+    /// Returns the task of `key`, whatever its request.
+    pub fn find_task_uid(&self, key: &IdempotencyKey) -> Option<TaskUid> {
+        self.find_record(key).map(|record| record.task.uid)
     }
 
     /// Whether `key` belongs to a task of the index `index_uid`.

@@ -31,7 +31,7 @@ pub use history::{
     Batch, BatchListing, Page, PageRequest, Task, TaskFilter, TaskStatus, TaskSummary, TaskType,
     TimeRange, matches_index_pattern,
 };
-pub use idempotency::IdempotencyKey;
+pub use idempotency::{IdempotencyKey, compute_hash};
 pub use layout::{FIRST_SHARD, MemberRecord, PendingSplit, ShardOrigin, SplitRequest};
 pub use replacement::Assignment;
 pub use replay::{MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask};

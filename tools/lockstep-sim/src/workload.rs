@@ -126,6 +126,7 @@ fn start_api_key_change(simulation: &Simulation, host: &Host) {
         exclude_attributes: Vec::new(),
         price_lists: Vec::new(),
         max_searches_per_second: None,
+        creation_key: None,
         uid: uid.clone(),
         name: None,
         description: None,

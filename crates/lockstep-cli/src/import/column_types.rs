@@ -9,6 +9,7 @@
 //! - A code such as `0451` would become a number, or a workbook's number would replace digits as text.
 //! - A cell is a spreadsheet's abbreviation of a long code, such as `4.00638E+12`.
 //! - A cell would replace an array or an object that is not empty.
+//! - The key has `excludeAttributes`, and reads no value of the attribute.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -225,7 +226,8 @@ pub(super) async fn infer_column_types(
         let is_typed =
             !(suffix.is_empty() || has_cell_type) || !split_type_suffix(label).1.is_empty();
         is_key_untyped |= !is_typed && label == rows.primary_key;
-        if !is_typed && label != rows.primary_key && index.may_have_attribute(label) {
+        let may_be_stored = index.has_excluded_attributes || index.may_have_attribute(label);
+        if !is_typed && label != rows.primary_key && may_be_stored {
             columns.insert(
                 label.to_owned(),
                 UntypedColumn { name, has_cell_type, ..Default::default() },
@@ -249,6 +251,18 @@ pub(super) async fn infer_column_types(
     for row in &rows.accepted {
         for field in iterate_fields(&row.document).filter(|field| field.value != "null") {
             let (attribute, json) = (field.name(), field.value);
+            if index.has_excluded_attributes
+                && let Some(UntypedColumn { name, stored, has_cell_type, .. }) =
+                    columns.get(&*attribute)
+                && stored.is_empty()
+                && !(*has_cell_type && index.attributes.contains(&*attribute))
+            {
+                bail!(
+                    "nothing was imported, because the key reads no value of `{attribute}`, and its \
+                     `excludeAttributes` may hide the stored type; pass --map \
+                     '{name}={attribute}:number' or --map '{name}={attribute}:string'"
+                );
+            }
             if let Some(UntypedColumn { name, has_cell_type: true, replaced_kinds, .. }) =
                 columns.get(&*attribute)
                 && replaced_kinds.get(&row.id) == Some(&LiteralText)

@@ -187,6 +187,10 @@ fn match_columns(
                 "The column `{column}` adds an attribute. To update an existing one, pass --map."
             ),
             [] => {}
+            [name] if index.has_excluded_attributes && !name.eq_ignore_ascii_case(column) => bail!(
+                "the column `{column}` could be `{name}`, or an attribute that the key's \
+                 `excludeAttributes` hide; pass --map '{column}={name}' or --map '{column}={column}'"
+            ),
             [name] => {
                 eprintln!("The column `{column}` is stored as `{name}`.");
                 options.renamed_columns.insert(column.to_owned(), name.clone());

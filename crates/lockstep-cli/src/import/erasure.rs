@@ -73,6 +73,13 @@ pub(super) async fn check_replacement(
         for row in page {
             file_names.extend(iterate_fields(&row.document).map(|field| field.name()));
             let Some(stored) = documents.remove(&row.id) else { continue };
+            ensure!(
+                !index.has_excluded_attributes,
+                "nothing was imported, because the row `{}` would replace a document and erase the \
+                 attributes that the key's `excludeAttributes` hide. Pass --update to change only \
+                 the file's columns, or --replace to erase the others",
+                row.id
+            );
             if index.price_list_format.is_some()
                 && !is_full_feed
                 && let Some(list) = PriceListFormat::find_list_id(&row.document)

@@ -3,6 +3,8 @@
 mod column_types;
 mod columns;
 mod dump;
+mod dump_documents;
+mod dump_rules;
 mod dump_settings;
 mod erasure;
 mod format_sections;
@@ -10,6 +12,7 @@ mod hidden_cells;
 mod json_text;
 mod number_format;
 mod preview;
+mod repetition;
 mod rows;
 mod sheet_cells;
 mod source;
@@ -24,14 +27,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use lockstep_types::DocumentFormat;
 use reqwest::Method;
+use serde_json::Value;
 
+use self::repetition::ImportIdentity;
 use self::rows::Rows;
 use self::source::{Source, SourceOptions};
 use self::stored_index::StoredIndex;
 use self::table_encoding::{ENCODED_FORMAT, encode_csv};
 use self::title::KeyColumn;
 use super::ConnectionOptions;
-use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite};
+use super::tasks::{TaskRequest, TaskSubmitter, UnacknowledgedWrite, is_overtaken};
 
 /// An error lists at most this many invalid rows.
 const MAX_LISTED_ROW_COUNT: usize = 10;
@@ -50,7 +55,11 @@ struct ImportOptions {
     #[arg(required_unless_present = "meilisearch_dump", requires = "index")]
     file: Option<PathBuf>,
     /// Load the indexes, settings and keys of a Meilisearch dump instead
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "index", "update", "replace", "dry_run", "delete_missing", "skip_invalid"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "file", "index", "format", "encoding", "sheet", "hidden_cells", "csv_delimiter", "csv_mode",
+        "primary_key", "map", "update", "create_missing", "replace", "delete_missing", "filter",
+        "max_deleted_fraction", "feed_version", "skip_invalid", "dry_run", "idempotency_key",
+    ])]
     meilisearch_dump: Option<PathBuf>,
     /// The index to write to. Without --update, it is created if it does not exist
     #[arg(long, value_name = "NAME")]
@@ -136,29 +145,71 @@ async fn import_rows(
     let start_time = Instant::now();
     let index =
         StoredIndex::fetch(submitter, index_uid, options.replace && !options.dry_run).await?;
-    ensure!(
-        index.is_some() || !options.update,
-        "the index `{index_uid}` does not exist, so --update has nothing to change"
-    );
     let stored_key = index.as_ref().and_then(|index| index.primary_key.clone());
     let primary_key = options.primary_key.clone().or(stored_key);
     let key = KeyColumn { primary_key, mappings: options.map.clone() };
     let source = Source::read(path, &options.source, key)?;
-    let rows = columns::read_matched_rows(&source, options, index.as_ref()).await?;
+    let identity = ImportIdentity::new(options, &source);
+    let upload = async {
+        let rows = read_checked_rows(options, index_uid, index.as_ref(), &source).await?;
+        if options.dry_run {
+            return preview::print_preview(index.as_ref(), &rows, options).await.map(|()| None);
+        }
+        let request = identity.label_request(build_request(options, index_uid, source, &rows));
+        Ok(Some((submitter.run_task(&request).await?, rows)))
+    };
+    let (task, rows) = match upload.await {
+        Ok(Some(outcome)) => outcome,
+        Ok(None) => return Ok(()),
+        Err(error) if error.is::<UnacknowledgedWrite>() => {
+            let key = identity.idempotency_key;
+            return Err(error.context(format!("repeat the import with --idempotency-key {key}")));
+        }
+        Err(error) if is_overtaken(&error) => return Err(error.context("nothing was imported")),
+        Err(error) if options.idempotency_key.is_none() || options.dry_run => return Err(error),
+        Err(error) => {
+            let task = identity.find_original_task(submitter, error).await?;
+            print_outcome(options, index_uid, &task, start_time);
+            return Ok(());
+        }
+    };
+    print_outcome(options, index_uid, &task, start_time);
+    if let Some(index) = index.filter(|_| options.skips_creation())
+        && task["details"]["indexedDocuments"].as_u64() < Some(rows.accepted.len() as u64)
+    {
+        preview::print_unknown_rows(&index, &rows).await?;
+    }
+    Ok(())
+}
+
+async fn read_checked_rows(
+    options: &ImportOptions,
+    index_uid: &str,
+    index: Option<&StoredIndex<'_>>,
+    source: &Source,
+) -> Result<Rows> {
+    ensure!(
+        index.is_some() || !options.update,
+        "the index `{index_uid}` does not exist, so --update has nothing to change"
+    );
+    if let Some(StoredIndex { primary_key: Some(stored_key), has_primary_key: true, .. }) = index
+        && let Some(key) = &options.primary_key
+    {
+        ensure!(
+            key == stored_key,
+            "nothing was imported, because --primary-key is `{key}`, and the index already has the \
+             primary key `{stored_key}`; to rename the column, pass --map '{key}={stored_key}'"
+        );
+    }
+    let rows = columns::read_matched_rows(source, options, index).await?;
     report_rejects(options, &rows)?;
-    if let Some(index) = index.as_ref().filter(|_| !options.update && !options.replace) {
+    if let Some(index) = index.filter(|_| !options.update && !options.replace) {
         erasure::check_replacement(index, &rows, options.delete_missing).await?;
     }
-    if options.dry_run {
-        return preview::print_preview(index.as_ref(), &rows, options).await;
-    }
+    Ok(rows)
+}
 
-    let request = build_request(options, index_uid, source, &rows);
-    let task = submitter.run_task(&request).await.map_err(|error| {
-        let advice =
-            format!("repeat the import with --idempotency-key {}", request.idempotency_key);
-        if error.is::<UnacknowledgedWrite>() { error.context(advice) } else { error }
-    })?;
+fn print_outcome(options: &ImportOptions, index_uid: &str, task: &Value, start_time: Instant) {
     let get_count = |name: &str| task["details"][name].as_u64().unwrap_or(0);
     println!(
         "Imported {} documents into `{index_uid}` as task {} in {:.1} s.",
@@ -175,12 +226,6 @@ async fn import_rows(
     if let outdated_count @ 1.. = get_count("outdatedDocuments") {
         println!("Skipped all or part of {outdated_count} rows that are older than the index.");
     }
-    if let Some(index) = index.filter(|_| options.skips_creation())
-        && get_count("indexedDocuments") < rows.accepted.len() as u64
-    {
-        preview::print_unknown_rows(&index, &rows).await?;
-    }
-    Ok(())
 }
 
 /// Fails if a row is invalid, unless the options allow skipping it.
@@ -258,8 +303,5 @@ fn build_request(
     let mut request = TaskRequest::new(method, path, format!("{media_type}{charset}"), body);
     request.parameters =
         parameters.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-    if let Some(key) = &options.idempotency_key {
-        request.idempotency_key.clone_from(key);
-    }
     request
 }

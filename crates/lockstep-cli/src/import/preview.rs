@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
+use lockstep_ingest::document::iterate_fields;
 use serde_json::value::RawValue;
 
 use super::ImportOptions;
@@ -59,6 +60,7 @@ pub(super) async fn print_preview(
             let kind = match documents.get(&row.id) {
                 None if options.skips_creation() => "unknown",
                 None => "added",
+                Some(_) if may_erase_excluded_values(index, row, options.update) => "changed",
                 Some(stored) if is_unchanged(stored, row, rows, options.update)? => "unchanged",
                 Some(_) => "changed",
             };
@@ -76,6 +78,13 @@ pub(super) async fn print_preview(
     }
     println!("{deleted_count:>9} deleted");
     Ok(())
+}
+
+/// Whether `row` replaces a document or an object, of which the key may see only a part.
+fn may_erase_excluded_values(index: Option<&StoredIndex<'_>>, row: &Row, is_update: bool) -> bool {
+    let has_object = |value: &str| value.starts_with(['{', '[']) && value.contains('{');
+    index.is_some_and(|index| index.has_excluded_attributes)
+        && (!is_update || iterate_fields(&row.document).any(|field| has_object(field.value)))
 }
 
 fn is_unchanged(stored: &RawValue, row: &Row, rows: &Rows, is_update: bool) -> Result<bool> {

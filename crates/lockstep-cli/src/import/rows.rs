@@ -1,15 +1,20 @@
 //! The rows of an import, sorted into accepted and rejected ones.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Bound;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lockstep_index::PriceListFormat;
-use lockstep_ingest::document::{RawField, infer_primary_key, iterate_fields, unescape_string};
+use lockstep_ingest::document::{
+    RawField, infer_primary_key, iterate_fields, requires_distinct_ids, unescape_string,
+};
 use lockstep_ingest::payload::{
     RowOptions, WriteContext, read_payload_rows, read_row_id, split_type_suffix,
 };
 use lockstep_types::DocumentFormat;
+use serde_json::value::RawValue;
 
+use super::json_text::{find_value, is_equal_json};
 use super::source::Source;
 
 pub(super) struct Row {
@@ -203,6 +208,17 @@ impl Rows {
             }
         }
         let (conflicts, repeated_positions) = find_repeated_ids(&self.accepted, is_update);
+        if primary_key.is_none() && requires_distinct_ids(&self.primary_key) {
+            let mut documents = HashMap::new();
+            for Row { id, document, .. } in &self.accepted {
+                ensure!(
+                    *documents.entry(id).or_insert(document) == document,
+                    "the only candidate for the primary key, `{}`, repeats the value `{id}` in rows \
+                     with different values; pass --primary-key",
+                    self.primary_key
+                );
+            }
+        }
         self.is_modified |= !repeated_positions.is_empty();
         for (position, row) in std::mem::take(&mut self.accepted).into_iter().enumerate() {
             if let Some(lines) = conflicts.get(&row.id) {
@@ -262,6 +278,36 @@ fn is_empty_cell(json: &str) -> bool {
         || (json.starts_with('"') && unescape_string(&json[1..json.len() - 1]).trim().is_empty())
 }
 
+/// The JSON value and the line of each top-level key.
+type RowValues<'a> = BTreeMap<&'a str, (&'a str, usize)>;
+
+/// Returns the line of an `earlier` value that a `later` one changes or removes, where one of them has
+/// a dotted key and the other an object for its parent.
+fn find_nested_conflict(earlier: &RowValues, later: &RowValues) -> Option<usize> {
+    let parse_json = |json| serde_json::from_str::<&RawValue>(json).ok();
+    let compare_nested = |object, path, value| {
+        Some(is_equal_json(find_value(parse_json(object)?, path)?, parse_json(value)?))
+    };
+    later.iter().find_map(|(key, &(value, _))| {
+        let changed_line = key.match_indices('.').find_map(|(offset, _)| {
+            let parent = &key[..offset];
+            let &(object, line) = earlier.get(parent).filter(|_| !later.contains_key(parent))?;
+            (!compare_nested(object, &key[offset + 1..], value)?).then_some(line)
+        });
+        if changed_line.is_some() || !value.starts_with('{') {
+            return changed_line;
+        }
+        let prefix = format!("{key}.");
+        let bounds = (Bound::Included(prefix.as_str()), Bound::Unbounded);
+        (earlier.range::<str, _>(bounds))
+            .map_while(|(name, child)| Some((name, name.strip_prefix(&prefix)?, child)))
+            .find(|(name, path, (child, _))| {
+                !later.contains_key(*name) && compare_nested(value, path, child) != Some(true)
+            })
+            .map(|(.., (_, line))| *line)
+    })
+}
+
 /// Returns two conflicting lines for each id that has some, and the positions in `rows` of the rows
 /// that add nothing to earlier ones.
 fn find_repeated_ids(
@@ -284,6 +330,7 @@ fn find_repeated_ids(
         let (values, known_count) = (list_values(row), known_values.len());
         let mut other_line =
             (!is_update && !values.keys().eq(known_values.keys())).then_some(first_row.line);
+        other_line = other_line.or_else(|| find_nested_conflict(known_values, &values));
         for (key, (value, line)) in values {
             let (known_value, known_line) = *known_values.entry(key).or_insert((value, line));
             other_line = other_line.or((known_value != value).then_some(known_line));

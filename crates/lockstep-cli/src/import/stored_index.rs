@@ -28,6 +28,10 @@ pub(super) struct Page {
 
 pub(super) struct StoredIndex<'a> {
     pub primary_key: Option<String>,
+    /// False if `primary_key` is only the default of a price index.
+    pub has_primary_key: bool,
+    /// Whether the API key has `excludeAttributes`, so that a document may have more than reads show.
+    pub has_excluded_attributes: bool,
     /// Every top-level attribute, and the dotted paths in a sample of the documents.
     pub attributes: BTreeSet<String>,
     /// The attributes that the settings name.
@@ -74,6 +78,8 @@ impl<'a> StoredIndex<'a> {
         let path = format_index_path(uid);
         let mut index = Self {
             primary_key: None,
+            has_primary_key: false,
+            has_excluded_attributes: false,
             attributes: BTreeSet::new(),
             configured_attributes: BTreeSet::new(),
             version_attribute: None,
@@ -97,11 +103,13 @@ impl<'a> StoredIndex<'a> {
     async fn fetch_schema(&mut self) -> Result<()> {
         let index = self.submitter.fetch_json(Method::GET, &self.path, None).await?;
         self.primary_key = index["primaryKey"].as_str().map(Into::into);
+        self.has_primary_key = self.primary_key.is_some();
         for document in self.fetch_page(json!({"limit": 100})).await?.results {
             collect_attributes("", &serde_json::from_str(document.get())?, &mut self.attributes);
         }
         let stats =
             self.submitter.fetch_json(Method::GET, &format!("{}/stats", self.path), None).await?;
+        self.has_excluded_attributes = stats["hasExcludedAttributes"] == true;
         let distribution = stats["fieldDistribution"].as_object();
         self.attributes.extend(distribution.into_iter().flat_map(|map| map.keys()).cloned());
         let path = format!("{}/settings", self.path);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lockstep_payload::UploadDescriptor;
+pub(super) use lockstep_tasks::compute_hash;
 use lockstep_tasks::{LeaderTime, RegisterTask, RequestId, TaskOperation, TaskState, TaskSummary};
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use serde::{Deserialize, Serialize};
@@ -175,10 +176,6 @@ impl ClientKey {
     ) -> Self {
         Self { key: compute_hash(header.as_bytes()), authorizing_key_uid, index_uid }
     }
-}
-
-pub(super) fn compute_hash(bytes: &[u8]) -> [u8; 16] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 pub(super) fn compute_max_store_duration(size_bytes: u64) -> Duration {

@@ -57,6 +57,10 @@ fn describe_operation(route: &Route, generator: &mut SchemaGenerator) -> Value {
     if route.registers_task {
         success["content"] = describe_json_content(generator.subschema_for::<TaskSummary>());
         header_names = &["Idempotency-Key"];
+    } else if route.method == hyper::Method::POST
+        && matches!(route.path.as_str(), "/keys" | "/webhooks")
+    {
+        header_names = &["Idempotency-Key"];
     } else if let Handler::Read(_) = route.handler {
         success["headers"] = json!({
             "Lockstep-Last-Applied-Task-Uid": {"schema": {"type": "integer"}},

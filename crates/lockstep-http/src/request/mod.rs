@@ -100,6 +100,16 @@ impl Request {
         self.connection.as_ref().map(|connection| *connection.client_socket.lock())
     }
 
+    /// Returns the `Idempotency-Key` of a creation that registers no task, for the resource `content`.
+    pub(crate) fn build_creation_key(
+        &self,
+        content: &[u8],
+    ) -> ApiResult<Option<lockstep_tasks::IdempotencyKey>> {
+        let sender_uid = self.credential.get_key_uid();
+        let header = self.get_idempotency_key()?;
+        Ok(header.map(|it| lockstep_tasks::IdempotencyKey::from_header(it, sender_uid, content)))
+    }
+
     pub(crate) fn get_idempotency_key(&self) -> ApiResult<Option<&str>> {
         let Some(header) = self.head.headers.get("idempotency-key") else { return Ok(None) };
         match str::from_utf8(header.as_bytes()) {

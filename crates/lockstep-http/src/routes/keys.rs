@@ -9,6 +9,7 @@ use lockstep_search::{ExcludedAttributes, PriceLists};
 use lockstep_tasks::{ApiKey, ApiKeyChange};
 use lockstep_types::ErrorCode::*;
 use lockstep_types::TimestampMicros;
+use lockstep_types::encoding::encode_tagged;
 use schemars::JsonSchema;
 use serde::Serialize;
 use uuid::Uuid;
@@ -260,6 +261,9 @@ pub(super) async fn create_key(api: &Api, request: &mut Request, access: &Access
         ));
     }
     validate_permissions(&key.actions, &key.indexes)?;
+    if api.node.read_state(|state| state.cluster_version()) >= ApiKey::CREATION_KEY_VERSION {
+        key.creation_key = request.build_creation_key(&encode_tagged(&key))?;
+    }
     if key.uid.is_empty() {
         key.uid = Uuid::new_v4().to_string();
     }

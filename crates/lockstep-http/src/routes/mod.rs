@@ -203,7 +203,7 @@ fn add_task_routes(table: &mut RouteTable) {
     use task_filter::{FILTER_PARAMETERS, PAGE_PARAMETERS};
     table.add("GET /tasks", TasksGet, call!(tasks::list_tasks))
         .with_summary("List tasks")
-        .with_query(&[tasks::SHOW_KEY_PARAMETER])
+        .with_query(&[tasks::SHOW_KEY_PARAMETER, tasks::IDEMPOTENCY_KEY_PARAMETER])
         .with_query(PAGE_PARAMETERS)
         .with_query(FILTER_PARAMETERS)
         .with_response::<tasks::UidPage<TaskObject>>();

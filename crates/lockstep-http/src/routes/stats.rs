@@ -77,6 +77,10 @@ impl StatsOptions {
         {
             json["versionAttribute"] = name.as_str().into();
         }
+        // An importer must know that the documents which it reads may be incomplete.
+        if !excluded.is_empty() {
+            json["hasExcludedAttributes"] = true.into();
+        }
         if let Some(placement) = index.get_placement() {
             super::shards::describe_placement(placement, &mut json);
         }

@@ -1,7 +1,7 @@
 //! Task reads (I5), cancelation and deletion.
 
 use lockstep_ingest::payload::convert_payload_to_ndjson;
-use lockstep_tasks::{Page, ReplayTask, Task, TaskFilter, TaskOperation};
+use lockstep_tasks::{IdempotencyKey, Page, ReplayTask, Task, TaskFilter, TaskOperation};
 use lockstep_types::{ErrorCode, IndexOperation};
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -40,6 +40,8 @@ pub(super) fn render_page<T>(page: Page<T>, limit: usize, get_uid: fn(&T) -> u64
 }
 
 pub(super) const SHOW_KEY_PARAMETER: &str = "showApiKeyUid";
+/// Selects the task that the same credential has registered with this `Idempotency-Key`.
+pub(super) const IDEMPOTENCY_KEY_PARAMETER: &str = "idempotencyKey";
 
 fn parse_show_key(request: &Request) -> ApiResult<bool> {
     Ok(request.query.read(SHOW_KEY_PARAMETER, ErrorCode::BadRequest)?.unwrap_or(false))
@@ -49,9 +51,18 @@ pub(super) async fn list_tasks(api: &Api, request: &mut Request, access: &Access
     let filter = parse_task_filter(&request.query, access)?;
     let page_request = parse_page_request(&request.query)?;
     let shows_api_key = parse_show_key(request)?;
+    let idempotency_key = (request.query.get_text(IDEMPOTENCY_KEY_PARAMETER))
+        .map(|text| IdempotencyKey::from_header(text, request.credential.get_key_uid(), &[]));
     let render_listing = || {
-        let Page { results, total, next } =
-            api.node.read_state(|state| state.list_tasks(&filter, page_request));
+        let Page { results, total, next } = api.node.read_state(|state| {
+            let Some(key) = &idempotency_key else {
+                return state.list_tasks(&filter, page_request);
+            };
+            let is_selected =
+                |uid: &u64| filter.uids.as_ref().is_none_or(|uids| uids.contains(uid));
+            let uids = state.find_task_uid_by_key(key).into_iter().filter(is_selected).collect();
+            state.list_tasks(&TaskFilter { uids: Some(uids), ..filter.clone() }, page_request)
+        });
         let results = results.iter().map(|task| render_task(task, shows_api_key)).collect();
         Ok(render_page(Page { results, total, next }, page_request.limit, |task| task.uid))
     };

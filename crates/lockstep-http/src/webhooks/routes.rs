@@ -134,9 +134,22 @@ pub(crate) async fn create_webhook(api: &Api, request: &mut Request, access: &Ac
         return Err(api_error!(NoQuorum, "No leader confirms this node's state. Retry."));
     }
     let next_task_uid = api.node.read_state(|state| state.next_unfinished_task_uid());
-    let webhook = target.seal(Uuid::new_v4().as_u128(), select_sealing_key(api).await)?;
+    // A repetition has the same uuid, and the creation of a webhook that exists changes nothing.
+    let creation_key = request.build_creation_key(&[])?;
+    let uuid = creation_key
+        .map_or_else(Uuid::new_v4, |it| uuid::Builder::from_random_bytes(it.key).into_uuid());
+    let webhook = target.seal(uuid.as_u128(), select_sealing_key(api).await)?;
     let object = render_webhook(api, &webhook);
     commit_change(api, access, WebhookChange::Create(Webhook { next_task_uid, ..webhook })).await?;
+    if creation_key.is_some()
+        && let Ok(stored) = read_after_barrier(api, || find_webhook(api, uuid)).await.1
+        && WebhookTarget::open(&stored, &api.config).is_none_or(|(other, _)| other != target)
+    {
+        return Err(api_error!(
+            IdempotencyKeyReused,
+            "The `Idempotency-Key` was already used to create the different webhook `{uuid}`."
+        ));
+    }
     Ok(build_json_response(StatusCode::CREATED, &object))
 }
 

@@ -3,12 +3,31 @@
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 
 use crate::api_keys::KEY_IDENTITY_VERSION;
-use crate::{ApiKeyChange, ApiKeyIdentity, Reply, TaskState};
+use crate::{ApiKey, ApiKeyChange, ApiKeyIdentity, IdempotencyKey, Reply, TaskState};
 
 /// Covers the key changes that can commit while one of them is being retried.
 const MAX_RECENT_REPLY_COUNT: usize = 256;
 
 const MAX_CHANGED_UID_COUNT: usize = 256;
+
+const CREATION_KEY_LIFETIME_MICROS: u64 = 24 * 3_600_000_000;
+
+/// Returns the key that an earlier creation with `creation_key` has made, unless it is deleted.
+fn find_original_key(
+    state: &TaskState,
+    creation_key: IdempotencyKey,
+    now: TimestampMicros,
+) -> Result<Option<&ApiKey>, ApiError> {
+    let original = state.api_keys.values().find(|key| {
+        key.creation_key.is_some_and(|other| other.key == creation_key.key)
+            && now.saturating_sub(key.created_at) < CREATION_KEY_LIFETIME_MICROS
+    });
+    if original.is_some_and(|key| key.creation_key != Some(creation_key)) {
+        let message = "The `Idempotency-Key` was already used to create a different API key.";
+        return Err(ApiError::new(ErrorCode::IdempotencyKeyReused, message));
+    }
+    Ok(original)
+}
 
 fn build_deleted_key_error() -> ApiError {
     let message = "The provided API key was deleted before the request took effect.";
@@ -81,6 +100,11 @@ fn update_api_key(
     });
     match change {
         ApiKeyChange::Create(mut key) => {
+            if let Some(creation_key) = key.creation_key
+                && let Some(original) = find_original_key(state, creation_key, now)?
+            {
+                return Ok(Reply::ApiKey(Box::new(original.clone())));
+            }
             if state.api_keys.contains_key(&key.uid) {
                 let message =
                     format!("`uid` field value `{}` is already an existing API key.", key.uid);

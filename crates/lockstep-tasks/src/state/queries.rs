@@ -252,6 +252,11 @@ impl TaskState {
         self.idempotency.find_task(key)
     }
 
+    /// Returns the task that `key` registered, whatever its request.
+    pub fn find_task_uid_by_key(&self, key: &IdempotencyKey) -> Option<TaskUid> {
+        self.idempotency.find_task_uid(key)
+    }
+
     /// The key under which the task of `record` is stored.
     pub(super) fn get_stored_key(&self, record: &crate::RegisterTask) -> IdempotencyKey {
         let key = record.idempotency_key;

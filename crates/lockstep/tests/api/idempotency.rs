@@ -133,3 +133,46 @@ async fn a_repeated_task_without_its_payload_is_refused() -> Result<()> {
     assert!(response.body.to_string().contains("hasPayload"), "{}", response.body);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_repeated_creation_makes_one_api_key_or_webhook() -> Result<()> {
+    let (cluster, client) = start_cluster(3, &[crate::webhook_receiver::ALLOW_LOOPBACK]).await?;
+    // No task finishes, so nothing is sent to it.
+    let receiver = crate::webhook_receiver::Receiver::start("127.0.0.1").await?;
+    let build_key =
+        |name| json!({"name": name, "actions": ["*"], "indexes": ["*"], "expiresAt": null});
+    let build_webhook = |name| json!({"url": receiver.url, "headers": {"x-name": name}});
+    for (path, id_field, [body, other_body]) in [
+        ("/keys", "uid", ["a", "b"].map(build_key)),
+        ("/webhooks", "uuid", ["a", "b"].map(build_webhook)),
+    ] {
+        let send_creation = async |node, body: &Value, key| {
+            let request = cluster.get_client(node).build_request(Method::POST, path);
+            Response::receive(request.header("Idempotency-Key", key).json(body)).await
+        };
+        let initial_count = client.get_json(path).await?["results"].as_array().unwrap().len();
+        let (first, second) =
+            tokio::try_join!(send_creation(0, &body, "monday"), send_creation(1, &body, "monday"))?;
+        let original = first.into_success()?;
+        assert_eq!(second.into_success()?, original);
+        assert_error(
+            &send_creation(2, &other_body, "monday").await?,
+            422,
+            "idempotency_key_reused",
+        );
+        send_creation(2, &body, "tuesday").await?.into_success()?;
+        assert_eq!(
+            client.get_json(path).await?["results"].as_array().unwrap().len(),
+            initial_count + 2
+        );
+
+        let resource_path = format!("{path}/{}", original[id_field].as_str().unwrap());
+        client.send_json(Method::DELETE, &resource_path, &json!({})).await?.into_success()?;
+        let repeated = send_creation(0, &body, "monday").await?.into_success()?;
+        assert!(
+            path != "/keys" || repeated["key"] != original["key"],
+            "a revoked key is valid again"
+        );
+    }
+    Ok(())
+}

@@ -361,3 +361,65 @@ async fn a_cell_replaces_an_empty_array_or_object() -> Result<()> {
     assert_eq!(shop.list_documents("lists").await?, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn no_check_relies_on_documents_that_the_key_sees_in_part() -> Result<()> {
+    let shop = Shop::start().await?;
+    let stored = json!([{"id": "A", "netPrice": 20, "net_price": 15, "cost": 12}]);
+    shop.store_documents("a", stored.clone()).await?;
+    let key = json!({
+        "actions": ["documents.add", "documents.get", "tasks.get", "indexes.get", "stats.get"],
+        "indexes": ["a"], "expiresAt": null, "excludeAttributes": ["cost", "net_price"],
+    });
+    let key = shop.client.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+    let flags = format!("--index a --master-key {}", key["key"].as_str().unwrap());
+    let (update, visible_row) = (format!("{flags} --update"), "id,netPrice:number\nA,20\n");
+    shop.assert_refused(visible_row, &flags, "`excludeAttributes` hide").await?;
+    shop.assert_refused("id,cost\nA,4\n", &update, "--map 'cost=cost:number'").await?;
+    shop.assert_refused("id,net_price\nA,4\n", &update, "could be `netPrice`").await?;
+    let output = shop.import("a.csv", visible_row, &format!("{flags} --replace --dry-run")).await?;
+    assert!(output.contains("1 changed"), "{output}");
+    assert_eq!(shop.list_documents("a").await?, stored);
+
+    shop.import("a.csv", "id,netprice,cost:number\nA,21,4\n", &update).await?;
+    shop.import("a.csv", "id\nB\n", &flags).await?;
+    let expected = json!([{"id": "A", "netPrice": 21, "net_price": 15, "cost": 4}, {"id": "B"}]);
+    assert_eq!(shop.list_documents("a").await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dotted_key_conflicts_with_an_object_that_changes_or_erases_its_value() -> Result<()> {
+    let shop = Shop::start().await?;
+    let (object, dotted) = (r#""price": {"net": 5}"#, r#""price.net": 7"#);
+    let other = r#""price.gross": 7"#;
+    for (first, second, expected_price) in [
+        (object, dotted, None),
+        (dotted, object, None),
+        (other, object, None),
+        (object, other, Some(json!({"net": 5, "gross": 7}))),
+        (r#""price.net": 5"#, object, Some(json!({"net": 5}))),
+        (object, r#""price.net": 5"#, Some(json!({"net": 5}))),
+    ] {
+        shop.store_documents("a", json!([{"id": 1, "price": {"net": 1}}])).await?;
+        let rows = format!("{{\"id\": 1, {first}}}\n{{\"id\": 1, {second}}}\n");
+        let (name, flags) = ("a.ndjson", "--index a --update");
+        let Some(price) = expected_price else {
+            shop.assert_file_refused(name, rows, flags, "different values").await?;
+            continue;
+        };
+        shop.import(name, rows, flags).await?;
+        assert_eq!(shop.list_values("a", "price").await?, json!([price]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wrong_primary_key_is_refused_before_the_upload() -> Result<()> {
+    let shop = Shop::start().await?;
+    let flags = format!("--index new --skip-invalid {}/r.csv", shop.directory.path().display());
+    let rows = "brand_id,name\n1,pad\n1,disc\n2,filter\n";
+    shop.assert_refused(rows, &flags, "`brand_id`, repeats the value `1`").await?;
+    let flags = "--index parts --primary-key sku --dry-run";
+    shop.assert_refused("sku,name\nA1,pad\n", flags, "already has the primary key `id`").await
+}
