@@ -52,6 +52,10 @@ with all, and keeps the bound of 5%. The simulator's `rolling_restart_refuses_no
 above, data on a disk that compilers also used, and load averages of 63 to 138, the test passed 5 of 5 runs, and the form that accepts no refusal
 11 of 12. That failure had one overtaken write and reads that timed out, in the minute in which the disk was 90% full of build output.
 
+`searches_of_a_paused_shard_are_refused_quickly_after_the_first_timeout` once got an answer from a shard that it had just paused, at a load
+average near 80. SIGSTOP stops the other threads only when its own is scheduled, so the harness now waits until the process has stopped. That this
+was the cause is an inference.
+
 The power loss tests and the random schedule without shards keep their data under `target/`, so CI runs them with real fsyncs.
 
 ## Other runs

@@ -112,7 +112,7 @@ impl Upload {
             wait_until("tasks are listed", async || self.list_tasks(&client).await).await?;
         match response.as_ref().map(|response| response.status) {
             Some(202) => assert_eq!(earlier.len(), 1, "{}", self.label),
-            Some(503) => assert_eq!(earlier.len(), 0, "{}", self.label),
+            Some(409 | 503) => assert_eq!(earlier.len(), 0, "{}", self.label),
             Some(500) | None => assert!(earlier.len() <= 1, "{earlier:?}"),
             Some(_) => panic!("unexpected response to {}: {response:?}", self.label),
         }

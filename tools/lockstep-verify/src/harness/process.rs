@@ -36,7 +36,17 @@ impl Process {
         if self.get_exit_status().is_none() {
             // SAFETY: kill accesses no memory, and the id of an unreaped child is not reused.
             unsafe { libc::kill(self.0.id() as libc::pid_t, signal) };
+            if signal == libc::SIGSTOP {
+                self.wait_until_stopped();
+            }
         }
+    }
+
+    /// On a busy machine, threads go on answering until the one that got SIGSTOP is scheduled.
+    fn wait_until_stopped(&self) {
+        let options = libc::WSTOPPED | libc::WEXITED | libc::WNOWAIT;
+        // SAFETY: the kernel writes one `siginfo_t`, and WNOWAIT leaves the child unreaped.
+        unsafe { libc::waitid(libc::P_PID, self.0.id(), &mut std::mem::zeroed(), options) };
     }
 
     pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
