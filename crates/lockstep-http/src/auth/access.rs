@@ -154,8 +154,9 @@ impl Access {
         PriceAccess {
             key_lists: PriceLists(key.definition.price_lists.clone()),
             token_lists: self.search_rules.as_ref().map(|rules| rules.find_price_lists(index_uid)),
-            key_indexes: key.index_scope.clone(),
-            is_search_key: key.actions.contains_only(Action::Search),
+            key_indexes: (key.price_index_uids.as_ref().filter(|_| self.search_rules.is_none()))
+                .or(key.index_scope.as_ref())
+                .cloned(),
         }
     }
 
@@ -163,7 +164,7 @@ impl Access {
     /// or of a browser.
     pub(crate) fn check_price_index(&self, version: &Version, index_uid: &str) -> ApiResult<()> {
         let index = self.get_key().and_then(|_| version.indexes.get(index_uid));
-        match index.filter(|index| index.settings().price_list_format.is_some()) {
+        match index {
             Some(index) => {
                 self.get_price_access(index_uid).check_index(version, (index_uid, index))
             }

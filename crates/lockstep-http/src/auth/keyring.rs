@@ -18,6 +18,9 @@ pub(crate) struct DerivedKey {
     pub(super) excluded: ExcludedAttributes,
     /// The index patterns, unless the key covers all indexes.
     pub(super) index_scope: Option<Arc<[String]>>,
+    /// The uids among the patterns, if `search` is the only action, as for a browser. Such a key
+    /// reads no other price index.
+    pub(super) price_index_uids: Option<Arc<[String]>>,
     pub(super) usage: Arc<Usage>,
 }
 
@@ -78,6 +81,11 @@ impl Keyring {
             let key = Arc::new(DerivedKey {
                 values: master_keys.iter().map(|key| derive_key_value(key, &uid)).collect(),
                 actions: ActionSet::from_patterns(&definition.actions),
+                price_index_uids: ActionSet::from_patterns(&definition.actions)
+                    .contains_only(super::Action::Search)
+                    .then(|| {
+                        definition.indexes.iter().filter(|it| !it.contains('*')).cloned().collect()
+                    }),
                 excluded,
                 index_scope: Some(definition.indexes.as_slice())
                     .filter(|patterns| patterns.iter().all(|pattern| pattern != "*"))

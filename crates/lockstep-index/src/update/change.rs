@@ -93,7 +93,9 @@ impl DocumentChange {
                 });
                 let keyed =
                     KeyedPayload::new(documents, key, versions.attribute.as_deref(), partition)?;
-                price_list_format.map_or(Ok(()), |it| check_upload(&keyed, *method, it))?;
+                let only_updates_rows = *method == WriteMethod::Update && *skip_creation;
+                price_list_format
+                    .map_or(Ok(()), |it| check_upload(&keyed, only_updates_rows, it))?;
                 row_versions = keyed.versions;
                 let upload = Upload {
                     payload: keyed,

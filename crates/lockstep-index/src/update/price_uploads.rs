@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use lockstep_types::{ApiError, DocumentFormat, ErrorCode, FullFeed, WriteMethod};
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, FullFeed};
 
 use super::keyed_payload::KeyedPayload;
 use crate::filter::parse_deletion_filter;
@@ -59,10 +59,11 @@ impl ChunkFindings {
     }
 }
 
-/// Fails if a row of `payload` would not apply as it is written.
+/// Fails if a row of `payload` would not apply as it is written. With `only_updates_rows`, each row
+/// keeps the conditions that it has.
 pub(super) fn check_upload(
     payload: &KeyedPayload,
-    method: WriteMethod,
+    only_updates_rows: bool,
     format: &PriceListFormat,
 ) -> Result<(), ApiError> {
     let source = payload.documents.format;
@@ -80,7 +81,7 @@ pub(super) fn check_upload(
     {
         return Err(locate_row_error(payload, *position, cause));
     }
-    if method == WriteMethod::Update || !matches!(source, DocumentFormat::Csv { .. }) {
+    if only_updates_rows || !matches!(source, DocumentFormat::Csv { .. }) {
         return Ok(());
     }
     let positions = chunks.iter().flat_map(|chunk| chunk.factor_positions.iter().copied());

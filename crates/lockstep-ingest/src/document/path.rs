@@ -30,7 +30,11 @@ pub fn matches_attribute_pattern(path: &str, pattern: &str) -> bool {
     }
 }
 
-/// Equal for names that differ only in letter case, spaces, hyphens and underscores.
+/// Equal for names that differ only in letter case, white space, hyphens and underscores.
 pub fn normalize_attribute_name(name: &str) -> String {
-    name.to_lowercase().replace([' ', '_', '-'], "")
+    let is_separator = |character: char| {
+        character.is_whitespace()
+            || matches!(character, '_' | '-' | '\u{ad}' | '\u{200b}' | '\u{2010}'..='\u{2015}')
+    };
+    name.to_lowercase().replace(is_separator, "")
 }

@@ -59,11 +59,8 @@ pub struct PriceAccess {
     pub key_lists: PriceLists,
     /// Present for a token, with the lists of its rule for the index.
     pub token_lists: Option<PriceLists>,
-    /// The patterns of the indexes that the key may search, unless it may search all.
+    /// The patterns of the price indexes that the key may read, unless it may read all.
     pub key_indexes: Option<Arc<[String]>>,
-    /// Whether `search` is the key's only action, as for a browser. The receiving node checks it.
-    #[serde(skip)]
-    pub is_search_key: bool,
 }
 
 fn refuse_access(message: impl Into<String>) -> Result<(), ApiError> {
@@ -80,21 +77,9 @@ impl PriceAccess {
         !self.key_lists.is_empty() || self.token_lists.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// Fails for a search key whose `indexes` may cover the price index `uid` by accident, with `*`
-    /// or with the pattern of one of its catalogs.
-    fn check_search_key(&self, version: &Version, uid: &str) -> Result<(), ApiError> {
-        let is_deliberate = |pattern: &String| {
-            let matches_uid = |uid: &str| matches_attribute_pattern(uid, pattern);
-            pattern == uid
-                || matches_uid(uid) && !version.iterate_catalog_uids(uid).any(matches_uid)
-        };
-        if !self.is_search_key || self.key_indexes.iter().any(|it| it.iter().any(is_deliberate)) {
-            return Ok(());
-        }
-        refuse_access(format!(
-            "An API key whose only action is `search` can read the price index `{uid}`, or name \
-             `priceLists`, only if its `indexes` name `{uid}`."
-        ))
+    fn covers_index(&self, price_index_uid: &str) -> bool {
+        let matches_uid = |pattern: &String| matches_attribute_pattern(price_index_uid, pattern);
+        self.key_indexes.as_ref().is_none_or(|patterns| patterns.iter().any(matches_uid))
     }
 
     /// Fails if the credential of a shop or a browser reads or writes a price index. `index` is the
@@ -104,15 +89,24 @@ impl PriceAccess {
         version: &Version,
         (index_uid, index): (&str, &IndexView),
     ) -> Result<(), ApiError> {
-        if index.settings().price_list_format.is_none() {
-            return Ok(());
-        } else if !self.is_shop() {
-            return self.check_search_key(version, index_uid);
+        // An index that was swapped in without the setting still has contracts. Every row has `list`, which
+        // spares other indexes the search for catalogs.
+        let is_price_index = index.settings().price_list_format.is_some()
+            || (index.field_distribution().contains_key("list")
+                && version.iterate_catalog_uids(index_uid).next().is_some());
+        if is_price_index && self.is_shop() {
+            refuse_access(format!(
+                "The index `{index_uid}` is a price index, so neither a tenant token nor an API key \
+                 with `priceLists` can access it."
+            ))
+        } else if is_price_index && !self.covers_index(index_uid) {
+            refuse_access(format!(
+                "An API key whose only action is `search` can read the price index `{index_uid}` \
+                 only if its `indexes` have that uid, without `*`."
+            ))
+        } else {
+            Ok(())
         }
-        refuse_access(format!(
-            "The index `{index_uid}` has `priceListFormat`, so neither a tenant token nor an API key \
-             with `priceLists` can access it."
-        ))
     }
 
     /// Returns the lists that apply to a search of `index` whose parameter is `requested`.
@@ -141,15 +135,15 @@ impl PriceAccess {
         if named.is_empty() {
             return Ok(&self.key_lists.0);
         }
-        let matches_uid = |pattern: &String| matches_attribute_pattern(price_index_uid, pattern);
         if !self.key_lists.is_empty() {
             refuse_access(
                 "A tenant token cannot name `priceLists`, because its API key has them.",
             )?;
-        } else if self.key_indexes.as_ref().is_some_and(|it| !it.iter().any(matches_uid)) {
-            refuse_access("Naming `priceLists` needs an API key that can search the price index.")?;
-        } else if self.token_lists.is_none() {
-            self.check_search_key(version, price_index_uid)?;
+        } else if !self.covers_index(price_index_uid) {
+            refuse_access(
+                "Naming `priceLists` needs an API key that can search the price index. A key whose \
+                 only action is `search` must have that uid in `indexes`, without `*`.",
+            )?;
         }
         Ok(&named.0)
     }

@@ -277,6 +277,8 @@ async fn an_uploaded_row_that_cannot_apply_fails_its_task() -> Result<()> {
     for (csv, expected_cause, is_literal) in [
         ("id,list,documentId,price\n7,a,BR-2001,#N/A\n", "#N/A", false),
         ("id,list,Discount Group,factor\n7,a,wipers,0.4\n", "`discountGroup`", false),
+        ("id,list,\"Discount\nGroup\",factor\n7,a,wipers,0.4\n", "`discountGroup`", false),
+        ("id,list,Discount\u{a0}Group,factor\n7,a,wipers,0.4\n", "`discountGroup`", false),
         ("id,list,documentId,price\n7,a,BR-2001 ,5\n", "`documentId` \"BR-2001 \"", true),
         ("id,list,documentId,price\n7,a ,BR-2001,5\n", "`list` \"a \"", true),
         ("id,list,documentId,price\n7,a,4.00638E+12,5\n", "4.00638E+12", true),
@@ -293,6 +295,22 @@ async fn an_uploaded_row_that_cannot_apply_fails_its_task() -> Result<()> {
     }
     let csv = "id,list,discountGroup,factor,note\n1,a,wipers,0.4,new\n2,a,,0.9,old\n";
     assert_eq!(upload_csv(&shop, "", csv).await?, Value::Null);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_update_that_may_create_rows_ignores_no_condition() -> Result<()> {
+    let shop = start_shop().await?;
+    let csv = "id,list,kind,factor\n6,a,wipers,0.4\n7,a,engines,0.9\n";
+    for (query, expected) in [("", json!("invalid_price_row")), ("?skipCreation=true", Value::Null)]
+    {
+        let path = format!("/indexes/prices/documents{query}");
+        let request =
+            shop.client.build_request(Method::PUT, &path).header("Content-Type", "text/csv");
+        let task = lockstep_verify::Response::receive(request.body(csv)).await?.into_success()?;
+        let task = shop.client.wait_for_task(task["taskUid"].as_u64().unwrap()).await?;
+        assert_eq!(task["error"]["code"], expected);
+    }
     Ok(())
 }
 

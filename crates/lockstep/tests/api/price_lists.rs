@@ -207,7 +207,7 @@ async fn keys_and_tokens_fix_the_lists() -> Result<()> {
     load_catalog(&master).await?;
     let shop_key = create_shop_key(&master, &["*"], json!([42])).await?.into_success()?;
     assert_eq!(shop_key["priceLists"], json!(["42"]));
-    let signing_key = create_key(&master, &["search"], &["parts", "pri*"]).await?;
+    let signing_key = create_key(&master, &["search"], &["parts", "prices"]).await?;
     let catalog_key = create_key(&master, &["search"], &["parts"]).await?;
     let own_rule = json!({"parts": {"priceLists": ["42"]}});
     let (stored, effective) = (Some(json!([100, 50, 80])), Some(json!([30, 50, 40])));
@@ -392,6 +392,8 @@ async fn a_search_key_reads_contracts_only_if_it_names_the_price_index() -> Resu
     for (key, expected_status) in [
         (default_key.clone(), 403),
         (create_key(&master, &["search"], &["p*"]).await?, 403),
+        (create_key(&master, &["search"], &["parts", "pr*"]).await?, 403),
+        (create_key(&master, &["search"], &["*", "prices"]).await?, 200),
         (create_key(&master, &["search"], &["parts", "prices"]).await?, 200),
         (create_key(&master, &["*.get"], &["*"]).await?, 200),
     ] {
@@ -413,6 +415,42 @@ async fn a_search_key_reads_contracts_only_if_it_names_the_price_index() -> Resu
         let tenant = use_token(&master, &key, json!({"parts": {"priceLists": [42]}}))?;
         assert_eq!(search_prices(&tenant, "parts", json!({})).await?, json!([30, 50, 40]));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_search_key_reads_no_staged_or_swapped_contract() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &[]).await?;
+    load_catalog(&master).await?;
+    let key = create_key(&master, &["search"], &["p*"]).await?;
+    let row = json!([{"id": 1, "list": 42, "documentId": "A", "price": 3}]);
+    master.run_task(Method::POST, "/indexes/prices_new/documents?primaryKey=id", &row).await?;
+    let swap = json!([{"indexes": ["prices", "prices_new"]}]);
+    master.run_task(Method::POST, "/swap-indexes", &swap).await?;
+    for client in [use_key(&master, &key)?, use_token(&master, &key, json!(["*"]))?] {
+        for path in ["/indexes/prices/search", "/indexes/prices_new/search"] {
+            assert_error(&client.get(path).await?, 403, "invalid_api_key");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_search_key_names_no_list_through_another_shard() -> Result<()> {
+    let (mut cluster, master) = start_cluster(1, &[]).await?;
+    load_catalog(&master).await?;
+    let key = create_key(&master, &["search"], &["*"]).await?;
+    let member = cluster.join_node(0, &["--shard", "1"])?;
+    let client = use_key(&cluster.get_client(member), &key)?;
+    lockstep_verify::wait_until("the new shard has dropped the catalog", async || {
+        let shards = master.get_json("/cluster").await?["shards"].take();
+        anyhow::ensure!(shards.as_array().is_some_and(|shards| shards.len() == 2));
+        Ok(())
+    })
+    .await?;
+    cluster.verify_convergence().await?;
+    let response = client.send_json(Method::POST, SEARCH_PATH, &json!({"priceLists": [7]})).await?;
+    assert_error(&response, 403, "invalid_api_key");
     Ok(())
 }
 
