@@ -42,4 +42,7 @@ pub use node::Node;
 pub use repair::{RepairStatus, Replacement, SilentMember};
 pub use shard_status::{CriticalZone, PendingShardStatus, ShardStatus};
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
-pub use write::{ClientConnection, ClientState, HeldTask, MAX_UNLISTED_WRITE_COUNT, TaskRequest};
+pub use write::{
+    ClientConnection, ClientState, HeldTask, MAX_UNLISTED_WRITE_COUNT, TaskRequest,
+    build_unknown_outcome_error,
+};

@@ -13,6 +13,8 @@ pub mod config;
 mod connections;
 mod dispatch;
 mod executor;
+mod index_metadata;
+mod member_calls;
 mod metrics;
 mod openapi;
 mod parameters;
@@ -104,6 +106,7 @@ impl Api {
         });
         dispatch::register_forwarded_read_handler(&api);
         changes::register_change_service(&api);
+        index_metadata::register_metadata_service(&api);
         read::register_sampler(&api);
         api.cluster_runtime
             .spawn(rule_windows::advance_rule_time(api.node.clone(), api.engine.clone()));

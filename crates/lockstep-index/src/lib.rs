@@ -49,7 +49,7 @@ use segment::schema;
 pub use segment::{FloorTable, SegmentView, columns, scalars, text};
 pub use settings::*;
 pub use totals::GlobalTotals;
-pub use version::{DocumentAddress, IndexStats, IndexTable, IndexView, Version};
+pub use version::{DocumentAddress, IndexStats, IndexTable, IndexView, MetadataCopy, Version};
 pub use versioning::validate_version;
 
 /// Immutable shared bytes with a stable address and no particular alignment.

@@ -1,5 +1,6 @@
 //! Immutable views of the index state. A task copies the views that it changes and shares the rest.
 
+mod metadata_copy;
 mod sharding;
 mod table;
 
@@ -11,6 +12,7 @@ use lockstep_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::metadata_copy::MetadataCopy;
 use self::sharding::IndexSharding;
 pub(crate) use self::sharding::{GlobalFacts, Partition, ShardState, combine_digests};
 pub use self::table::IndexTable;

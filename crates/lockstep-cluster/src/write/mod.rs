@@ -73,7 +73,9 @@ pub(crate) use messages::ClientKey;
 pub use registrar::MAX_UNLISTED_WRITE_COUNT;
 use registrar::Registrar;
 pub(crate) use submitter::Writer;
-pub use submitter::{ClientConnection, ClientState, HeldTask, TaskRequest};
+pub use submitter::{
+    ClientConnection, ClientState, HeldTask, TaskRequest, build_unknown_outcome_error,
+};
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;

@@ -4,27 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use lockstep_cluster::Node;
 use lockstep_index::{BatchMark, ChangePage, ChangePosition, Version};
 use lockstep_runtime::Lane;
 use lockstep_tasks::{FIRST_SHARD, matches_index_pattern};
 use lockstep_types::{ErrorCode, ShardId, TaskUid};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::Api;
 use crate::admission::Sender;
+use crate::member_calls::call_members;
 use crate::request::Request;
 use crate::response::{ApiResult, api_error};
 
 /// How long the members of a shard are asked before the request gets 503.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a member's reply is awaited before the next member is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ChangeQuery {
@@ -120,36 +115,6 @@ pub(crate) fn register_change_service(api: &Arc<Api>) {
     });
 }
 
-/// Lists the addresses of the members of `shard`, or of all members, from a random one on.
-fn list_addresses(node: &Node, shard: Option<ShardId>) -> Vec<String> {
-    let view = node.consensus().get_view();
-    let node_ids = shard.map(|shard| node.read_state(|state| state.list_shard_node_ids(shard)));
-    let members =
-        view.members.iter().filter(|(id, _)| node_ids.as_ref().is_none_or(|it| it.contains(id)));
-    let mut addresses = Vec::from_iter(members.map(|(_, member)| member.address.clone()));
-    let first_index = node.runtime().random.generate_u64() as usize % addresses.len().max(1);
-    addresses.rotate_left(first_index);
-    addresses
-}
-
-/// Returns the first reply of a member of `shard`, or of any member. The caller sets the timeout.
-async fn call_members(node: &Node, shard: Option<ShardId>, query: &ChangeQuery) -> ChangeReply {
-    let call_member = async |address: String| {
-        let reply = node.endpoint().call(&address, query, SHARD_TIMEOUT).await.ok()??;
-        shard.is_none_or(|shard| shard == reply.shard).then_some(reply)
-    };
-    let mut calls = FuturesUnordered::new();
-    loop {
-        for address in list_addresses(node, shard) {
-            calls.push(call_member(address));
-            if let Ok(Some(Some(reply))) = timeout(HEDGE_DELAY, calls.next()).await {
-                return reply;
-            }
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
-}
-
 async fn fetch_reply(
     api: &Api,
     shard: Option<ShardId>,
@@ -157,7 +122,12 @@ async fn fetch_reply(
 ) -> ApiResult<ChangeReply> {
     let task_uid = query.end.task_uid;
     let reply = api.call_node(move |node| async move {
-        timeout(SHARD_TIMEOUT, call_members(&node, shard, &query)).await
+        let (node, query) = (&node, &query);
+        let call_member = |address: String| async move {
+            let reply = node.endpoint().call(&address, query, SHARD_TIMEOUT).await.ok()??;
+            shard.is_none_or(|shard| shard == reply.shard).then_some(reply)
+        };
+        timeout(SHARD_TIMEOUT, call_members(node, shard, call_member)).await
     });
     reply.await.map_err(|_| {
         let subject = shard.map_or("replica".to_owned(), |it| format!("member of shard {it}"));

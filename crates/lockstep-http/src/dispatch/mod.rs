@@ -1,9 +1,8 @@
 //! The steps that every request passes: CORS, routing, authorization, validation and logging.
 
 mod forwarded;
-pub(crate) mod published_settings;
 mod router;
-pub(crate) mod write_checks;
+mod write_checks;
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -245,10 +244,9 @@ async fn run_handler(api: &Api, request: &mut Request) -> ApiResult {
     }
     if changes_cluster(route) {
         write_checks::refuse_preconditions(request)?;
-        if access.has_exclusions() {
-            write_checks::refuse_excluded_attributes(api, request, &access).boxed().await?;
+        if access.has_exclusions() && !request.index_uid.is_empty() {
+            write_checks::check_restricted_write(api, request, &access).boxed().await?;
         }
-        write_checks::refuse_price_index(api, &request.index_uid, &access)?;
     }
     if route.registers_task {
         admit_write(api, request).boxed().await?;

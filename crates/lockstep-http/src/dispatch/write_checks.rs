@@ -1,12 +1,12 @@
 //! Refuses a write whose effect would differ from what its sender is entitled to expect.
 
 use hyper::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
+use lockstep_index::Version;
 use lockstep_types::ErrorCode;
 
-use super::published_settings::{has_unapplied_settings, wait_for_settings};
 use crate::Api;
 use crate::auth::{Access, Action};
-use crate::read::build_unavailable_error;
+use crate::index_metadata::MetadataLookup;
 use crate::request::Request;
 use crate::response::{ApiResult, api_error};
 
@@ -23,26 +23,32 @@ pub(super) fn refuse_preconditions(request: &Request) -> ApiResult<()> {
     }
 }
 
-/// The outcome of a write with a version shows whether the stored version is higher, and that of a
-/// write with ids whether they exist.
-pub(super) async fn refuse_excluded_attributes(
+/// Checks the write of a key with exclusions against the index that the path names. The outcome of
+/// a write to a price index shows whether the rows of other lists match it.
+pub(super) async fn check_restricted_write(
     api: &Api,
     request: &mut Request,
     access: &Access,
 ) -> ApiResult<()> {
-    let Request { route, index_uid, query, .. } = &*request;
+    let lookup = MetadataLookup::new(api, request, [&request.index_uid]);
+    let version = lookup.fetch_registered_version().await?;
+    refuse_excluded_attributes(&version, request, access)?;
+    access.check_price_index(&version, &request.index_uid)
+}
+
+/// The outcome of a write with a version shows whether the stored version is higher, and that of a
+/// write with ids whether they exist.
+fn refuse_excluded_attributes(
+    version: &Version,
+    request: &Request,
+    access: &Access,
+) -> ApiResult<()> {
+    let Request { route, index_uid, query, .. } = request;
     let (excluded, is_upload) =
         (access.get_excluded_attributes(), route.action == Some(Action::DocumentsAdd));
     let has_version = is_upload || query.get_text("version").is_some();
     let has_ids =
         is_upload || ["{documentId}", "/delete-batch"].iter().any(|it| route.path.ends_with(it));
-    if excluded.is_empty() || !(has_version || has_ids) {
-        return Ok(());
-    }
-    if !wait_for_settings(api, || has_unapplied_settings(api, index_uid)).await? {
-        return Err(build_unavailable_error());
-    }
-    let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
     let Ok(index) = version.get_index(index_uid) else { return Ok(()) };
     let version_attribute = index.settings().version_attribute.as_deref().filter(|_| has_version);
     for (name, attribute) in [
@@ -58,13 +64,4 @@ pub(super) async fn refuse_excluded_attributes(
         }
     }
     Ok(())
-}
-
-/// The outcome of a write to a price index shows whether the rows of other lists match it.
-pub(crate) fn refuse_price_index(api: &Api, index_uid: &str, access: &Access) -> ApiResult<()> {
-    if !access.has_exclusions() {
-        return Ok(());
-    }
-    let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
-    access.check_price_index(&version, index_uid)
 }

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use crate::Api;
 use crate::auth::{Access, Action};
+use crate::index_metadata::MetadataLookup;
 use crate::request::body::{JSON_CONTENT_TYPE, match_content_type};
 use crate::request::{ReadContext, ReadPlan, ReadStep, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
@@ -172,10 +173,11 @@ fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullF
     Ok(Some(FullFeed { filter, max_deleted_millionths: (fraction * 1e6).round() as u32 }))
 }
 
-/// Returns the primary key that this node knows for the index of `request`.
-fn find_primary_key(api: &Api, request: &Request) -> Option<String> {
-    let version = api.engine.get_version()?;
-    version.get_index(&request.index_uid).ok()?.primary_key().map(str::to_owned)
+/// Returns the primary key of the index of `request`.
+async fn fetch_primary_key(api: &Api, request: &mut Request) -> ApiResult<Option<String>> {
+    let lookup = MetadataLookup::new(api, request, [&request.index_uid]);
+    let version = lookup.fetch_finished_version().await?;
+    Ok(version.indexes.get(&request.index_uid).and_then(|it| it.primary_key()).map(str::to_owned))
 }
 
 pub(super) async fn write_documents(
@@ -195,12 +197,12 @@ pub(super) async fn write_documents(
     let is_update = request.head.method == Method::PUT;
     let full_feed = parse_full_feed(request, access)?;
     let primary_key = request.query.get_text("primaryKey").map(str::to_owned);
+    let index_primary_key = match format.is_csv() {
+        true => Box::pin(fetch_primary_key(api, request)).await?,
+        false => None,
+    };
     let context = WriteContext {
-        primary_key: format
-            .is_csv()
-            .then(|| find_primary_key(api, request))
-            .flatten()
-            .or(primary_key.clone()),
+        primary_key: index_primary_key.or(primary_key.clone()),
         deletes_missing: full_feed.is_some(),
     };
     let operation = IndexOperation::WriteDocuments {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_cluster::TaskRequest;
-use lockstep_index::IndexView;
+use lockstep_index::{IndexView, Version};
 use lockstep_parameters::{Fields, Parameters};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation, IndexSwap, RULES_INDEX_UID, ShardId};
@@ -14,8 +14,7 @@ use serde_json::json;
 use super::shards::{check_index_shards, describe_placement};
 use crate::Api;
 use crate::auth::Access;
-use crate::dispatch::published_settings::check_published_settings;
-use crate::dispatch::write_checks::refuse_price_index;
+use crate::index_metadata::MetadataLookup;
 use crate::parameters::Pagination;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error};
@@ -158,7 +157,6 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
     for SwapEntry { indexes: pair, rename } in request.read_parameters::<Vec<_>>().await? {
         for uid in &pair {
             access.check_body_index_uid(uid)?;
-            refuse_price_index(api, uid, access)?;
             if !seen_uids.insert(uid.clone()) {
                 return Err(api_error!(
                     ErrorCode::InvalidSwapDuplicateIndexFound,
@@ -170,17 +168,22 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
         swaps.push(IndexSwap { indexes: pair.into(), rename: rename.unwrap_or(false) });
     }
     let details = json!({"swaps": swaps});
-    let uids = Vec::from_iter(seen_uids.iter().map(String::as_str).chain([RULES_INDEX_UID]));
-    let check = || check_swapped_settings(api, &swaps);
-    let validation_error = check_published_settings(api, &uids, check).await.err();
+    if access.has_exclusions() {
+        let lookup = MetadataLookup::new(api, request, &seen_uids);
+        let version = lookup.fetch_registered_version().await?;
+        seen_uids.iter().try_for_each(|uid| access.check_price_index(&version, uid))?;
+    }
+    let uids = seen_uids.iter().map(String::as_str).chain([RULES_INDEX_UID]);
+    let lookup = MetadataLookup::new(api, request, uids);
+    let validation_error =
+        lookup.find_validation_error(|version| check_swapped_settings(version, &swaps)).await?;
     let operation = TaskOperation::Index(IndexOperation::SwapIndexes { swaps });
     let task = TaskRequest { validation_error, ..TaskRequest::new(operation) };
     submit_request(api, request, task, None, details).await
 }
 
 /// Fails if a hiding action names an index whose replacement cannot evaluate its filter.
-fn check_swapped_settings(api: &Api, swaps: &[IndexSwap]) -> ApiResult<()> {
-    let Some(version) = api.engine.get_version() else { return Ok(()) };
+fn check_swapped_settings(version: &Version, swaps: &[IndexSwap]) -> ApiResult<()> {
     let pairs = swaps.iter().map(|swap| &swap.indexes);
     pairs.flat_map(|(left, right)| [(left, right), (right, left)]).try_for_each(|(uid, other)| {
         let Ok(other) = version.get_index(other) else { return Ok(()) };

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::Api;
 use crate::auth::Access;
 use crate::config::MAX_REQUEST_BODY_BYTES;
-use crate::dispatch::published_settings::check_published_settings;
+use crate::index_metadata::MetadataLookup;
 use crate::parameters::Pagination;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, api_error, serialize_json};
@@ -125,11 +125,10 @@ pub(super) async fn update_rule(api: &Api, request: &mut Request, _: &Access) ->
         return Err(api_error!(BadRequest, "Invalid body: expected an object."));
     };
     let details = json!({"rule": {"uid": uid}, "updatedRules": null});
-    let (patch, version) = (RulePatch::from_json(&uid, members)?, api.engine.get_version());
-    let check = || api.engine.get_version().map_or(Ok(()), |it| it.check_rule_patch(&uid, &patch));
-    let index_uids =
-        Vec::from_iter(version.iter().flat_map(|it| it.indexes.keys()).map(String::as_str));
-    let validation_error = check_published_settings(api, &index_uids, check).await.err();
+    let patch = RulePatch::from_json(&uid, members)?;
+    let lookup = MetadataLookup::for_all_indexes(api, request);
+    let validation_error =
+        lookup.find_validation_error(|version| version.check_rule_patch(&uid, &patch)).await?;
     let task = TaskRequest { validation_error, ..create_change_request() };
     let change = RuleChange::UpdateRule { patch: patch.into(), uid };
     submit_rule_task(api, request, task, (Some(change), details)).await

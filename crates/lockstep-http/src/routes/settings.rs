@@ -1,7 +1,7 @@
 //! Index settings, as a whole and one at a time.
 
 use lockstep_cluster::TaskRequest;
-use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch};
+use lockstep_index::{SETTING_NAMES, Settings, SettingsPatch, Version};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation, RULES_INDEX_UID, TaskUid};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::Api;
 use crate::auth::{Access, Action};
 use crate::config::MAX_SETTINGS_BODY_BYTES;
-use crate::dispatch::published_settings::{check_published_settings, has_queued_settings};
+use crate::index_metadata::{MetadataLookup, has_queued_settings};
 use crate::request::body::parse_json;
 use crate::request::{ReadContext, ReadPlan, Request};
 use crate::response::{ApiResult, serialize_json};
@@ -69,6 +69,8 @@ async fn submit_patch(
     access: &Access,
     mut patch: SettingsPatch,
 ) -> ApiResult {
+    let lookup = MetadataLookup::new(api, request, [&request.index_uid, RULES_INDEX_UID]);
+    lookup.wait_for_task_state().await?;
     patch.restrict_to_version(api.node.read_state(|state| state.cluster_version()))?;
     let operation = IndexOperation::UpdateSettings {
         index_uid: request.index_uid.clone(),
@@ -77,13 +79,16 @@ async fn submit_patch(
     let details = patch.to_json();
     let validation_error = match patch.check_list_lengths() {
         Ok(()) => {
-            let check = || check_patch(api, &request.index_uid, (&patch, &details));
-            check_published_settings(api, &[&request.index_uid, RULES_INDEX_UID], check).await.err()
+            let index_uid = request.index_uid.as_str();
+            let check = |version: &Version| check_patch(version, index_uid, (&patch, &details));
+            lookup.find_validation_error(check).await?
         }
         Err(error) => Some(error),
     };
-    let (version_attribute, first_unapplied_uid) =
-        read_settings(api, &request.index_uid, |settings| settings.version_attribute.clone());
+    let version = api.engine.get_version().unwrap_or_default();
+    let first_unapplied_uid: TaskUid = version.position.map_or(0, |it| it.task_uid + 1);
+    let version_attribute =
+        read_settings(&version, &request.index_uid, |settings| settings.version_attribute.clone());
     let task = TaskRequest {
         changes_version_attribute: details.get("versionAttribute").is_some_and(|name| {
             name.as_str() != version_attribute.as_deref()
@@ -97,31 +102,28 @@ async fn submit_patch(
     submit_request(api, request, task, Some(payload), details).await
 }
 
-/// Applies `read` to the settings that this node has published. Also returns the first task that
-/// they do not reflect.
-fn read_settings<T>(api: &Api, index_uid: &str, read: impl FnOnce(&Settings) -> T) -> (T, TaskUid) {
-    let version = api.engine.get_version();
-    let position = version.as_ref().and_then(|version| version.position);
-    let index = version.and_then(|version| version.get_index(index_uid).ok().cloned());
-    let default_settings = Settings::default();
-    let settings = index.as_ref().map_or(&default_settings, |index| index.settings());
-    (read(settings), position.map_or(0, |position| position.task_uid + 1))
+/// Applies `read` to the settings of an index, which are the defaults if it does not exist.
+fn read_settings<T>(version: &Version, index_uid: &str, read: impl FnOnce(&Settings) -> T) -> T {
+    match version.indexes.get(index_uid) {
+        Some(index) => read(index.settings()),
+        None => read(&Settings::default()),
+    }
 }
 
-/// Checks `patch` against the published settings and search rules. `details` is its JSON.
+/// Checks `patch` against the settings and search rules of `version`. `details` is its JSON.
 fn check_patch(
-    api: &Api,
+    version: &Version,
     index_uid: &str,
     (patch, details): (&SettingsPatch, &Value),
 ) -> ApiResult<()> {
-    read_settings(api, index_uid, |settings| patch.check_synonyms(settings)).0?;
+    read_settings(version, index_uid, |settings| patch.check_synonyms(settings))?;
     let changes_filters =
         ["filterableAttributes", "elementAttributes"].iter().any(|it| details.get(it).is_some());
-    let version =
-        api.engine.get_version().filter(|it| changes_filters && it.get_search_rules().is_some());
-    let Some(version) = version else { return Ok(()) };
+    if !changes_filters || version.get_search_rules().is_none() {
+        return Ok(());
+    }
     // The task reports a patch that does not apply.
-    let (Ok(new), _) = read_settings(api, index_uid, |old| patch.apply_to(old)) else {
+    let Ok(new) = read_settings(version, index_uid, |old| patch.apply_to(old)) else {
         return Ok(());
     };
     version.check_hiding_settings(
@@ -134,7 +136,7 @@ fn check_patch(
 /// Whether a write that precedes this request may change the settings that this node has published.
 fn may_have_newer_settings(api: &Api, index_uid: &str) -> bool {
     !api.node.replica().leases.is_fresh()
-        || api.node.read_state(|state| has_queued_settings(state, index_uid))
+        || api.node.read_state(|state| has_queued_settings(state, |uid| uid == index_uid))
 }
 
 pub(super) async fn update_settings(

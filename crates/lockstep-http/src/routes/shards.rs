@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::Api;
 use crate::auth::Access;
-use crate::read::build_unavailable_error;
+use crate::index_metadata::MetadataLookup;
 use crate::request::Request;
 use crate::response::{ApiResult, api_error};
 use crate::write::submit_request;
@@ -88,8 +88,7 @@ pub(super) fn describe_placement(placement: &Placement, object: &mut serde_json:
     }
 }
 
-fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
-    let version = api.engine.get_version().ok_or_else(build_unavailable_error)?;
+fn check_split_indexes(api: &Api, version: &Version, split: &SplitRequest) -> ApiResult<()> {
     for uid in split.moved_indexes.union(&split.halved_indexes) {
         match api.node.read_state(|state| state.get_placement(uid).cloned()) {
             None => drop(version.get_index(uid)?),
@@ -104,7 +103,7 @@ fn check_split_indexes(api: &Api, split: &SplitRequest) -> ApiResult<()> {
             }
         }
     }
-    check_price_indexes(api, &version, split)
+    check_price_indexes(api, version, split)
 }
 
 /// A search with price lists needs all of the price index in each shard of the catalog, and no later
@@ -161,8 +160,10 @@ pub(super) async fn split_shard(api: &Api, request: &mut Request, access: &Acces
     let checked_split = split.clone();
     let result = api.call_node(|node| async move { node.admit_split(&checked_split).await }).await;
     check_cluster_version(api)?;
+    let version = MetadataLookup::for_all_indexes(api, request).fetch_registered_version().await;
     // A repetition of a registered split fails these checks, and still gets its task.
-    let validation_error = check_split_indexes(api, &split).and(result).err();
+    let index_result = version.and_then(|version| check_split_indexes(api, &version, &split));
+    let validation_error = index_result.and(result).err();
     let operation = TaskOperation::SplitShard(Box::new(split));
     let task = TaskRequest { validation_error, ..TaskRequest::new(operation) };
     submit_request(api, request, task, None, json!({})).await

@@ -37,6 +37,7 @@ mod self_repair;
 mod shard_layout;
 mod shard_reads;
 mod shard_recovery;
+mod spare_writes;
 mod spares;
 mod undo;
 mod undo_failed_tasks;

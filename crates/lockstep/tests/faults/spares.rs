@@ -8,7 +8,7 @@ use crate::catalog::*;
 use crate::create_options;
 use crate::shard_layout::{join_members, split_shard};
 
-async fn wait_for_repair_status(client: &Client, field: &str, expected: Value) -> Result<()> {
+pub async fn wait_for_repair_status(client: &Client, field: &str, expected: Value) -> Result<()> {
     wait_until(&format!("`{field}` is {expected}"), async || {
         let status = client.get_json("/cluster").await?["repair"].take();
         ensure!(status[field] == expected, "{status}");

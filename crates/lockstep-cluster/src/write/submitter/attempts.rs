@@ -174,7 +174,7 @@ impl SubmitTask {
     }
 }
 
-pub(super) fn build_unknown_outcome_error(cause: &ApiError) -> ApiError {
+pub fn build_unknown_outcome_error(cause: &ApiError) -> ApiError {
     if cause.code == ErrorCode::WriteOutcomeUnknown {
         return cause.clone();
     }

@@ -19,7 +19,8 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use self::attempts::{LocalState, SubmitTask, Submitter, build_unknown_outcome_error};
+pub use self::attempts::build_unknown_outcome_error;
+use self::attempts::{LocalState, SubmitTask, Submitter};
 use self::request::build_submission;
 pub use self::request::{ClientConnection, ClientState, TaskRequest};
 use self::shared_poll::PollWrites;
