@@ -114,7 +114,9 @@ impl Layout {
     }
 
     pub fn forget_members(&mut self) {
-        (self.records, self.removals) = Default::default();
+        self.records.clear();
+        let removals = std::mem::take(&mut self.removals);
+        self.former_shards.extend(removals.into_last_shards());
         let member_shards = std::mem::take(&mut self.member_shards);
         self.former_shards.extend(member_shards.into_iter().filter(|(_, it)| *it != FIRST_SHARD));
     }

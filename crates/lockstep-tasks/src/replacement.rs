@@ -47,6 +47,11 @@ impl Removals {
         }
     }
 
+    /// Returns the names that were last in a shard other than the first, with that shard.
+    pub fn into_last_shards(self) -> impl Iterator<Item = (String, ShardId)> {
+        self.members.into_iter().filter_map(|(name, shard)| Some((name, shard?)))
+    }
+
     /// Forgets the removal of `name`, and returns the shard that it had.
     pub fn take_removal(&mut self, name: &str) -> Option<ShardId> {
         let index = self.members.iter().position(|(removed_name, _)| removed_name == name)?;

@@ -256,6 +256,42 @@ fn invalid_split_is_rejected_with_its_cause() {
 }
 
 #[test]
+fn split_counts_a_spare_and_its_lost_member_as_one() {
+    let mut log = Log::new();
+    log.add_members(3..8, 0);
+    log.run_split(build_split(0, 3..8));
+    let assignment = Some(Assignment { position: format_name(3), shard: 1, log_index: 1 });
+    log.members
+        .insert(20, MemberRecord { name: format_name(20), assignment, ..Default::default() });
+    log.state.set_member_records(log.members.clone());
+    // The entries of the previous cluster version replay to their original results.
+    log.state.check_split(&build_split(1, 5..8)).unwrap();
+    log.append(Command::RaiseClusterVersion { version: 5 });
+    for (ids, expected) in [([5, 6, 7], "would keep 2"), ([3, 20, 4], "needs 3 members, and has 2")]
+    {
+        let error = log.register_split(build_split(1, ids)).unwrap_err();
+        assert!(error.code == ErrorCode::BadRequest && error.message.contains(expected), "{error}");
+    }
+    log.add_members([8], 1);
+    let error = log.register_split(build_split(1, [20, 7, 8])).unwrap_err();
+    assert!(error.message.contains("yet: a spare is replacing `n3`"), "{error}");
+    log.register_split(build_split(1, 6..9)).unwrap();
+}
+
+#[test]
+fn member_that_a_repair_has_removed_keeps_its_shard_after_a_recovery() {
+    let mut log = Log::new();
+    log.add_members(3..7, 0);
+    log.run_split(build_split(0, 3..7));
+    log.members.remove(&3);
+    log.state.set_member_records(log.members.clone());
+    log.state.reset_retention(None);
+    log.members.retain(|id, _| *id == 0);
+    log.add_members([3, 4], 0);
+    assert_eq!(log.list_node_shards([3, 4]), [Some(1); 2]);
+}
+
+#[test]
 fn split_needs_checkpoints_of_both_halves_and_holds_their_floor() {
     let mut log = Log::new();
     log.register_write("a").unwrap();

@@ -10,6 +10,9 @@ use crate::{FIRST_SHARD, TaskState};
 /// The first cluster version with shards.
 pub const SHARDS_VERSION: u32 = 4;
 
+/// From this cluster version on, a split counts a spare and the member that it replaces as one.
+const COUNTED_POSITIONS_VERSION: u32 = 5;
+
 /// With fewer members, the loss of one stops a shard's writes.
 pub const FAULT_TOLERANT_MEMBER_COUNT: usize = 3;
 
@@ -62,6 +65,10 @@ impl TaskState {
             format!("task {task_uid} is still splitting shard {source}")
         } else if self.is_shard_suspended(source) {
             format!("shard {source} is suspended")
+        } else if let [moved, remaining] = self.list_split_positions(source, &members)
+            && let Some(position) = moved.intersection(&remaining).next()
+        {
+            format!("a spare is replacing `{position}`, and the split would separate the two")
         } else {
             self.find_checkpoint_blocker(source, &members)?
         };
@@ -78,6 +85,25 @@ impl TaskState {
         let message =
             format!("Shard {} cannot be split{adverb}: {}.", request.source, blocker.cause);
         Err(ApiError::new(code, message))
+    }
+
+    /// Returns the positions of `members`, and those of the other members of `source`. A spare shares
+    /// its position with the member that it replaces, and only one of them stays.
+    fn list_split_positions(
+        &self,
+        source: ShardId,
+        members: &BTreeSet<String>,
+    ) -> [BTreeSet<&str>; 2] {
+        let mut halves = [BTreeSet::new(), BTreeSet::new()];
+        let records = self.header.layout.records.values();
+        for record in records.filter(|record| self.get_member_shard(&record.name) == Some(source)) {
+            let position = match self.cluster_version() {
+                COUNTED_POSITIONS_VERSION.. => record.get_position().0,
+                _ => &record.name,
+            };
+            halves[usize::from(!members.contains(&record.name))].insert(position);
+        }
+        halves
     }
 
     fn find_member_blocker(&self, source: ShardId, members: &BTreeSet<String>) -> Option<String> {
@@ -98,9 +124,10 @@ impl TaskState {
             ));
         }
         let min_count = self.get_min_shard_member_count();
-        let remaining_count = self.list_shard_members(source).count() - members.len();
-        if members.len() < min_count {
-            Some(format!("a new shard needs {min_count} members, and has {}", members.len()))
+        let [moved_count, remaining_count] =
+            self.list_split_positions(source, members).map(|positions| positions.len());
+        if moved_count < min_count {
+            Some(format!("a new shard needs {min_count} members, and has {moved_count}"))
         } else if source != FIRST_SHARD && remaining_count < min_count {
             Some(format!(
                 "shard {source} needs {min_count} members, and would keep {remaining_count}"
