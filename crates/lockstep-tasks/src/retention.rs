@@ -22,6 +22,9 @@ pub struct Retention {
     /// replay, because its payloads may be released.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shard_floors: BTreeMap<ShardId, BatchUid>,
+    /// The digest of each shard at `floor`, as far as this node's released decisions have it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub floor_shard_digests: BTreeMap<ShardId, lockstep_types::Digest>,
     /// Index of the entry that started the highest floor's batch. Every released payload was
     /// registered before it.
     pub floor_log_index: Option<u64>,

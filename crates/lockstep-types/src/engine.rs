@@ -192,6 +192,18 @@ pub trait IndexEngine: Send + Sync + 'static {
         Err(EngineError::Unsupported("this engine has no shards".to_owned()))
     }
 
+    /// Publishes the state at `position`, where the shards have `shard_digests`. `decisions` are those
+    /// of all later batches, which have changed only documents of other shards. Returns `false` and
+    /// changes nothing unless the result has the digest of `position`.
+    fn revert_foreign_batches(
+        &self,
+        _decisions: &[&BatchDecision],
+        _position: AppliedPosition,
+        _shard_digests: &BTreeMap<ShardId, Digest>,
+    ) -> Result<bool, EngineError> {
+        Err(EngineError::Unsupported("this engine has no shards".to_owned()))
+    }
+
     /// Publishes the staged batches up to `last_uid`. Does not block.
     fn publish_batches(&self, last_uid: BatchUid);
 

@@ -42,8 +42,12 @@ struct RecoveryOptions {
 pub struct RecoverOptions {
     /// On a member of a shard other than 0: the last task that this command has recovered on a voter.
     /// The node keeps its index, and joins the new cluster
-    #[arg(long, value_name = "UID")]
+    #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u64).range(..1 << 53))]
     last_task: Option<u64>,
+    /// With `--last-task`: the first task that the new cluster retains for this node's shard. Without
+    /// it, this node must have every task up to `--last-task`
+    #[arg(long, value_name = "UID", requires = "last_task")]
+    replay_from: Option<u64>,
     #[command(flatten)]
     recovery: RecoveryOptions,
 }
@@ -153,7 +157,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
-    let RecoverOptions { last_task, recovery: options } = options;
+    let RecoverOptions { last_task, replay_from, recovery: options } = options;
     let config = options.node.build_config()?;
     let data_directory = &config.cluster.data_directory.clone();
     ensure!(
@@ -177,14 +181,15 @@ pub async fn recover_cluster(options: RecoverOptions) -> Result<()> {
         }
         (FIRST_SHARD, Some(_)) => bail!(
             "--last-task is for a member of a shard other than {FIRST_SHARD}, and this node's log \
-             shows none; if the command has already succeeded here, start the node"
+             shows none; if the command has already succeeded here, start the node, and otherwise \
+             use another member, because this one has missed its split"
         ),
         (shard, None) => bail!(
             "this node is in shard {shard}; first run this command on a voter, and then repeat it \
              here with the --last-task that it prints"
         ),
         (shard, Some(last_task_uid)) => {
-            node.check_shard_index(shard, last_task_uid).await?;
+            node.prepare_shard_index(shard, replay_from, last_task_uid).await?;
             remove_all_but_indexes(data_directory)?;
             print_shard_report(shard);
         }
@@ -281,6 +286,9 @@ fn print_next_steps(report: &RecoveryReport, shard_command: &str, is_separate_cl
     }
     for (shard, names) in &report.other_shards {
         println!("  shard {shard}: {}", names.join(", "));
+        if let Some(uid) = report.first_replayed_uids.get(shard) {
+            println!("    with `--replay-from {uid}`");
+        }
     }
     if is_separate_cluster {
         println!(

@@ -18,6 +18,7 @@ use super::BackupError;
 use super::founding_check::check_old_founders;
 use super::index_rebuild::read_task_payload;
 use super::restore_plan::{HistoryEnd, RestorePlan};
+use super::shard_survivor::find_first_replayable_task;
 use crate::consensus::{found_cluster, load_task_state};
 use crate::replica::{DigestCheck, PeerKeys, count_tasks, verify_position};
 use crate::{ClusterConfig, StartError};
@@ -44,6 +45,8 @@ pub struct RecoveryReport {
     pub revocations_known_until: TimestampMicros,
     /// The shards but the first, with their former members. Each needs its index from one of them.
     pub other_shards: BTreeMap<ShardId, Vec<String>>,
+    /// For each of `other_shards`, the first task that the index of its member may lack.
+    pub first_replayed_uids: BTreeMap<ShardId, TaskUid>,
     /// Whether the backup has a finished batch that ends with `last_task_uid`.
     pub is_last_task_finished: bool,
     /// The origins of the webhooks that a restore has kept, or has left out.
@@ -182,28 +185,8 @@ impl StoppedNode {
         Ok(state.get_recovered_shard(&self.config.name).unwrap_or(FIRST_SHARD))
     }
 
-    /// Fails unless a cluster that has decided the tasks through `last_task_uid` can continue this
-    /// node's checkpoint of `shard`.
-    pub async fn check_shard_index(
-        &self,
-        shard: ShardId,
-        last_task_uid: TaskUid,
-    ) -> Result<(), BackupError> {
-        let (_, state) = load_task_state(&self.config, &self.runtime).await?;
-        match self.check_replayable_index(&state, shard)? {
-            Some(position) if position.task_uid > last_task_uid => {
-                Err(BackupError::Unusable(format!(
-                    "this node's index holds task {}, and `--last-task` is {last_task_uid}; use another \
-                 member of shard {shard}, recover from a voter with a longer log, or restore a backup",
-                    position.task_uid
-                )))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Returns the position of the local checkpoint, if the logged decisions of `shard` continue it.
-    fn check_replayable_index(
+    pub(super) fn check_replayable_index(
         &self,
         state: &TaskState,
         shard: ShardId,
@@ -248,8 +231,11 @@ impl StoppedNode {
             let next_task_uid =
                 self.select_next_task_uid(&state, HistoryEnd::from_state(&state))?;
             let payloads = self.open_payload_store().await?;
+            let shards = state.list_shards().skip(1);
+            let first_replayed_uids =
+                shards.map(|shard| (shard, find_first_replayable_task(&state, shard))).collect();
             let report = self.found_with_shards(state, None, &payloads, next_task_uid).await?;
-            return Ok(RecoveryReport { revocations_known_until, ..report });
+            return Ok(RecoveryReport { revocations_known_until, first_replayed_uids, ..report });
         }
         let position = self.engine.load_committed_state()?;
         // A node copies batches and checkpoints from its peers, so its index can be ahead of its log.
@@ -278,7 +264,7 @@ impl StoppedNode {
         Ok(())
     }
 
-    async fn open_payload_store(&self) -> Result<PayloadStore, PayloadError> {
+    pub(super) async fn open_payload_store(&self) -> Result<PayloadStore, PayloadError> {
         let endpoint = Endpoint::new(&self.runtime);
         let directory = self.config.data_directory.join("payloads");
         let config = self.config.payload.clone();

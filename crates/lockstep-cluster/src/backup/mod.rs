@@ -9,7 +9,7 @@
 //! | `format`, `migration`, `repetition`, `shard_checkpoints` | What nodes send and directories hold |
 //! | `source`, `held_files`, `pins`, `index_replay` | A running node |
 //! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `pruning`, `restore_plan` | A backup directory |
-//! | `founding`, `founding_check`, `index_rebuild` | A stopped node |
+//! | `founding`, `founding_check`, `index_rebuild`, `shard_survivor` | A stopped node |
 
 mod catalog;
 mod directory;
@@ -27,6 +27,7 @@ mod pruning;
 mod repetition;
 mod restore_plan;
 mod shard_checkpoints;
+mod shard_survivor;
 mod source;
 mod store;
 mod timeline;

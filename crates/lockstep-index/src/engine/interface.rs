@@ -101,6 +101,17 @@ impl IndexEngine for Engine {
         self.run_batch(|| self.stage_decision(batch, context, decision))
     }
 
+    fn revert_foreign_batches(
+        &self,
+        decisions: &[&BatchDecision],
+        position: AppliedPosition,
+        shard_digests: &BTreeMap<ShardId, Digest>,
+    ) -> Result<bool, EngineError> {
+        let Some(version) = self.get_version() else { return Ok(false) };
+        let reverted = version.revert_decisions(decisions, position, shard_digests)?;
+        Ok(reverted.map(|version| self.reset_version(version)).is_some())
+    }
+
     fn set_finished_batch(&self, batch_uid: BatchUid) {
         self.components.publisher.set_finished_batch(batch_uid);
     }

@@ -1,17 +1,50 @@
 //! The effects of a decided batch that other shards have computed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use lockstep_types::{AppliedPosition, BatchDecision, IndexOperation, TaskInput};
+use lockstep_types::{AppliedPosition, BatchDecision, Digest, IndexOperation, ShardId, TaskInput};
 
 use super::compute::ShardBatch;
 use super::encoding::decode;
 use super::report::MetadataChanges;
 use crate::Version;
+use crate::changes::ChangeLog;
 use crate::totals::StoredTotals;
 use crate::version::GlobalFacts;
+
+fn decode_changes(decision: &BatchDecision) -> io::Result<MetadataChanges> {
+    match &decision.metadata_changes[..] {
+        [] => Ok(MetadataChanges::new()),
+        bytes => decode(bytes),
+    }
+}
+
+impl Version {
+    /// See `IndexEngine::revert_foreign_batches`. The change log restarts, and `updatedAt` stays.
+    pub(crate) fn revert_decisions(
+        &self,
+        decisions: &[&BatchDecision],
+        position: AppliedPosition,
+        shard_digests: &BTreeMap<ShardId, Digest>,
+    ) -> io::Result<Option<Self>> {
+        let changes = ChangeLog::begin_after(position);
+        let mut version = Self { position: Some(position), changes, ..self.clone() };
+        let Some(shards) = &mut version.shards else { return Ok(None) };
+        Arc::make_mut(shards).digests.extend(shard_digests);
+        for decision in decisions.iter().rev() {
+            for (uid, change) in decode_changes(decision)? {
+                version.indexes.update_index(&uid, |index| {
+                    let mut totals = StoredTotals::from(index.get_global_totals());
+                    totals.apply_change(&change.totals.negate());
+                    index.set_global_state(totals, GlobalFacts::default());
+                });
+            }
+        }
+        Ok((version.compute_digest() == position.digest).then_some(version))
+    }
+}
 
 impl ShardBatch<'_> {
     /// Completes `version`, which has the effects of the local tasks, and returns its position.
@@ -26,10 +59,7 @@ impl ShardBatch<'_> {
                 self.apply_foreign_task(version, task, outcome.error.is_none())?;
             }
         }
-        let mut changes = match &decision.metadata_changes[..] {
-            [] => MetadataChanges::new(),
-            bytes => decode(bytes)?,
-        };
+        let mut changes = decode_changes(decision)?;
         let operations = batch.tasks.iter().filter_map(|task| task.operation.as_ref());
         let uids = operations.filter(|it| !it.changes_index_list()).filter_map(|it| it.index_uid());
         for uid in BTreeSet::from_iter(uids) {

@@ -96,6 +96,12 @@ pub(crate) struct TotalsChange {
 }
 
 impl TotalsChange {
+    pub fn negate(mut self) -> Self {
+        let counts = self.size_class_counts.values_mut().chain(self.field_counts.values_mut());
+        counts.chain([&mut self.document_bytes]).for_each(|count| *count = -*count);
+        self
+    }
+
     pub fn compute(old: &Totals, new: &Totals) -> Self {
         let subtract = |old: u64, new: u64| new.wrapping_sub(old) as i64;
         let mut change = Self {

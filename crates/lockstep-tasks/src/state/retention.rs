@@ -157,6 +157,9 @@ fn release_batch(state: &mut TaskState, batch_uid: BatchUid) {
     let retention = &mut state.header.retention;
     retention.floor = Some(AppliedPosition { batch_uid, task_uid: batch.last_task_uid, digest });
     retention.floor_log_index = retention.floor_log_index.max(Some(batch.log_index));
+    if let Some(decision) = batch.get_decision() {
+        retention.floor_shard_digests.extend(&decision.shard_digests);
+    }
 }
 
 pub(super) fn rebuild_retained_payloads(state: &mut TaskState) {

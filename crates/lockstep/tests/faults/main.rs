@@ -37,6 +37,7 @@ mod self_repair;
 mod shard_layout;
 mod shard_reads;
 mod shard_recovery;
+mod shard_survivors;
 mod spare_writes;
 mod spares;
 mod undo;

@@ -13,7 +13,7 @@ use crate::undo::{get_backup_path, spawn_follower, start_cluster, wait_for_archi
 const INDEX_UIDS: [&str; 3] = ["kept", "moved", "halved"];
 
 /// Returns the uid of the last task.
-async fn write_documents(cluster: &Cluster, first_id: u64) -> Result<u64> {
+pub async fn write_documents(cluster: &Cluster, first_id: u64) -> Result<u64> {
     let (client, mut task_uid) = (cluster.get_client(0), 0);
     for uid in INDEX_UIDS {
         let (path, documents) =
@@ -23,7 +23,7 @@ async fn write_documents(cluster: &Cluster, first_id: u64) -> Result<u64> {
     Ok(task_uid)
 }
 
-async fn add_shard(cluster: &mut Cluster) -> Result<Vec<usize>> {
+pub async fn add_shard(cluster: &mut Cluster) -> Result<Vec<usize>> {
     let members = join_members(cluster, &["--non-voting"])?;
     cluster.wait_until_fresh(&members).await?;
     split_shard(cluster, "0", &members, &["--move", "moved", "--halve", "halved"]).await?;
@@ -31,7 +31,7 @@ async fn add_shard(cluster: &mut Cluster) -> Result<Vec<usize>> {
 }
 
 /// Returns the documents of each index, and the layout.
-async fn read_content(cluster: &Cluster) -> Result<Vec<Value>> {
+pub async fn read_content(cluster: &Cluster) -> Result<Vec<Value>> {
     let client = cluster.get_client(0);
     wait_until("every shard answers", async || {
         let mut content = vec![list_shard_indexes(&client).await?];
@@ -45,7 +45,7 @@ async fn read_content(cluster: &Cluster) -> Result<Vec<Value>> {
 }
 
 /// Starts every node, and checks that the new cluster has `expected` and takes writes.
-async fn verify_content(cluster: &mut Cluster, expected: &[Value]) -> Result<()> {
+pub async fn verify_content(cluster: &mut Cluster, expected: &[Value]) -> Result<()> {
     cluster.verify_convergence().await?;
     ensure!(read_content(cluster).await? == expected, "the content differs");
     wait_until("every shard takes writes", async || write_documents(cluster, 0).await).await?;
