@@ -25,5 +25,14 @@ lease once more on a lease holder, and takes up to two more round trips elsewher
 read barrier, as those of a key with `excludeAttributes` did. Members of release 0.4.0 do not serve metadata, so an upgraded idle
 spare answers these writes with 503 until one member with indexes is upgraded too.
 
+Median milliseconds until the 202 of one row, in three alternating runs of a development build on a busy machine:
+
+| Write | Before | After |
+| --- | --- | --- |
+| JSON, on a follower | 6.2, 8.1, 7.4 | 6.4, 9.0, 7.3 |
+| CSV, on a follower | 6.0, 7.9, 7.2 | 6.7, 9.1, 7.6 |
+| JSON with a key that has `priceLists` | 6.4, 7.8, 7.4 | 7.2, 9.6, 8.4 |
+| CSV, on an idle spare | 6.4, 7.8, 7.3 | 9.9, 12.9, 11.2 |
+
 **Rejected.** Refusing such writes on a spare breaks its promise to accept writes. Sending the check to a member, instead of
 fetching the metadata, needs a message for each kind of check.
