@@ -16,7 +16,8 @@ unapplied settings saw only retained tasks, so it noticed nothing once those wer
 passes a read barrier, and derives from the task state how many tasks the metadata must reflect. If its own version has fewer, it
 asks the members for the primary keys and settings of the indexes in question, and runs the same check on those. Checks of
 permissions and of splits also wait for the registered changes of settings. If no member has the metadata within
-`--write-timeout-ms`, the write gets 503.
+`--write-timeout-ms`, the write gets 503. One with an `Idempotency-Key` gets 500 `write_outcome_unknown` for any failed lookup, because
+its first attempt may be registered. An independent model tester had shown that the earlier check of excluded attributes denied that.
 
 **Tests.** `spare_writes.rs` in `tests/faults`.
 

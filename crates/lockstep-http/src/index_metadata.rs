@@ -162,7 +162,7 @@ impl<'a> MetadataLookup<'a> {
         self.pass_read_barrier().await?;
         let deadline = Instant::now() + self.api.node.config().write_timeout;
         let version = self.wait_for_version(MetadataQuery::count_required_finished_tasks, deadline);
-        version.await.ok_or_else(build_unavailable_error)
+        version.await.ok_or_else(|| self.adapt_error(build_unavailable_error()))
     }
 
     /// Returns metadata that reflects every acknowledged change of settings, for a check of permissions.
@@ -171,7 +171,7 @@ impl<'a> MetadataLookup<'a> {
         let deadline = Instant::now() + self.api.node.config().write_timeout;
         let version =
             self.wait_for_version(MetadataQuery::count_required_registered_tasks, deadline);
-        version.await.ok_or_else(build_unavailable_error)
+        version.await.ok_or_else(|| self.adapt_error(build_unavailable_error()))
     }
 
     /// Returns the error of `check`, unless an unfinished write removes its cause. There is none if
@@ -205,6 +205,11 @@ impl<'a> MetadataLookup<'a> {
         }
     }
 
+    /// An earlier request with the same idempotency key may be registered, which `error` would deny.
+    fn adapt_error(&self, error: ApiError) -> ApiError {
+        if self.has_idempotency_key { build_unknown_outcome_error(&error) } else { error }
+    }
+
     /// Waits for a leader for as long as a write does.
     async fn pass_read_barrier(&self) -> ApiResult<()> {
         let deadline = Instant::now() + self.api.node.config().write_timeout;
@@ -212,13 +217,10 @@ impl<'a> MetadataLookup<'a> {
             if Instant::now() >= deadline {
                 let error = api_error!(
                     ErrorCode::NoQuorum,
-                    "The write was not registered: no majority confirmed the settings against \
-                     which it is checked."
+                    "This request registered nothing: no majority confirmed the settings \
+                     against which it is checked."
                 );
-                return Err(match self.has_idempotency_key {
-                    true => build_unknown_outcome_error(&error),
-                    false => error,
-                });
+                return Err(self.adapt_error(error));
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -259,7 +261,7 @@ impl<'a> MetadataLookup<'a> {
 fn build_unavailable_error() -> ApiError {
     api_error!(
         ErrorCode::ReplicaUnavailable,
-        "The write was not registered: no reachable member has applied the current settings, \
+        "This request registered nothing: no reachable member has applied the current settings, \
          against which it is checked. Retry later."
     )
 }

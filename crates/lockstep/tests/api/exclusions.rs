@@ -1,7 +1,7 @@
 //! `excludeAttributes`, and tenant filters that are empty.
 
 use anyhow::Result;
-use lockstep_verify::{Client, Method};
+use lockstep_verify::{Client, Method, Response};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -285,6 +285,21 @@ async fn an_acknowledged_version_attribute_refuses_the_next_write_on_every_node(
         // A node that is slow to apply the setting refuses the write as unavailable.
         assert!([403, 503].contains(&response.status), "round {round}: {}", response.status);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failed_check_does_not_deny_an_earlier_attempt_with_the_idempotency_key() -> Result<()> {
+    let (mut cluster, master) = start_cluster(3, &[]).await?;
+    let key = create_excluding_key(&master, "secret").await?;
+    let client = replace_credential(&cluster.get_client(0), key["key"].as_str())?;
+    let build_write =
+        || client.build_request(Method::PUT, DOCUMENTS_PATH).json(&json!([{"id": 1}]));
+    let send_keyed_write = || Response::receive(build_write().header("Idempotency-Key", "first"));
+    assert_eq!(send_keyed_write().await?.status, 202);
+    cluster.kill_nodes(&[1, 2]);
+    assert_error(&send_keyed_write().await?, 500, "write_outcome_unknown");
+    assert_error(&Response::receive(build_write()).await?, 503, "no_quorum");
     Ok(())
 }
 
