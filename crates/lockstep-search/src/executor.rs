@@ -33,6 +33,8 @@ pub(crate) struct QueryHits<'a> {
     pub ranking: Option<Ranking<'a>>,
     /// For each segment, if the scope needs them. Only the local executor sets them.
     pub matches: Vec<MatchSet<'a>>,
+    /// The documents that are matches only because a search rule pins them.
+    pub unmatched_pins: Vec<RankedHit<'a>>,
 }
 
 /// The matches that share a value of the distinct attribute with one hit.

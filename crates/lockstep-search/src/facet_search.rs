@@ -52,7 +52,7 @@ pub(crate) fn write_facet_search<'a>(
     output.push(b'{');
     write_member(output, "facetHits", &hits);
     write_member(output, "facetQuery", &request.facet_query);
-    finish_response(start_time, result.is_degraded, output);
+    finish_response(start_time, result.is_degraded || query.request.has_degraded_rules(), output);
     Ok(())
 }
 

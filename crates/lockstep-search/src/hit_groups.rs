@@ -126,6 +126,16 @@ pub(crate) fn write_grouped_hits<'a>(
     }
     let values = Vec::from_iter(result.hits.iter().map(|it| executor.list_values(query, path, it)));
     let mut groups = executor.rank_groups(query, (path, &values), count)?;
+    for pin in &result.unmatched_pins {
+        let pin_values = executor.list_values(query, path, pin);
+        let is_shared = |value: &ColumnValue<'_>| {
+            pin_values.iter().any(|it| it.get_identity() == value.get_identity())
+        };
+        for (_, group) in values.iter().zip(&mut groups).filter(|it| it.0.iter().any(is_shared)) {
+            group.hits.extend((group.hits.len() < count).then(|| pin.clone()));
+            group.total_hits += 1;
+        }
+    }
     let mut page = Vec::new();
     for (hit, group) in result.hits.iter().zip(&mut groups) {
         // A hit without a value is its own group. One with several values can follow other matches

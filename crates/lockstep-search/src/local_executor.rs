@@ -8,7 +8,7 @@ use lockstep_index::filter::WorkScale;
 use lockstep_types::{ApiError, WorkContext};
 use smallvec::SmallVec;
 
-use crate::distinct::{list_groups, rank_distinct, rank_remaining};
+use crate::distinct::{list_groups, may_have_several_values, rank_distinct, rank_remaining};
 use crate::executor::{Executor, HitGroup, PageHit, QueryHits};
 use crate::facet_paths::resolve_facet_paths;
 use crate::facets::{FacetCounter, FacetRequest, Facets};
@@ -18,6 +18,7 @@ use crate::index_matches::{FacetMember, IndexMatches};
 use crate::plan::{QueryPlan, QueryResult, QueryScope, RequestContext, plan_query};
 use crate::query_set::BoundQuery;
 use crate::ranking::{RankedHit, RuleScore};
+use crate::rules::rank_with_rules;
 use crate::validation::{add_context, validate_request};
 
 /// Validates and plans `query`, and returns what `rank` finds with that plan.
@@ -37,7 +38,14 @@ pub(crate) fn execute_query<'a, 'p>(
         let ranked_count = total_hits.min(scope.hit_range.end);
         context.deferred_units = WorkScale::new(index).get_deferred_ranking_units(ranked_count);
         let hits = ranking.as_mut().map(|it| std::mem::take(&mut it.hits)).unwrap_or_default();
-        Ok(QueryHits { hits, total_hits, is_degraded, ranking, matches })
+        Ok(QueryHits {
+            hits,
+            total_hits,
+            is_degraded,
+            ranking,
+            matches,
+            unmatched_pins: Vec::new(),
+        })
     };
     execute().map_err(|error| add_context(error, &format!("Index `{index_uid}`")))
 }
@@ -60,8 +68,24 @@ impl<'a> Executor<'a> for RequestContext<'a> {
         query: BoundQuery<'a>,
         scope: &QueryScope<'a, '_>,
     ) -> Result<QueryHits<'a>, ApiError> {
-        if let Some(rules) = query.request.rules.as_deref().filter(|it| it.changes_order()) {
-            return crate::rules::rank_with_rules(self, query, scope, rules);
+        if let Some(rules) = query.request.get_ordering_rules() {
+            // The uncharged queries must not take over the deferred work of a charged one.
+            self.work.charge_units(std::mem::take(&mut self.deferred_units))?;
+            let mut has_several_values = false;
+            if let Some(path) = scope.distinct {
+                let scope = QueryScope { distinct: Some(path), ..QueryScope::default() };
+                self.work.run_uncharged(|| {
+                    execute_query(self, query, &scope, |plan| {
+                        has_several_values = may_have_several_values(plan, path, true)?;
+                        Ok(QueryResult::default())
+                    })
+                })?;
+            }
+            let result = rank_with_rules(self, (query, rules), scope, has_several_values)?;
+            let ranked_count = result.total_hits.min(scope.hit_range.end);
+            self.deferred_units =
+                WorkScale::new(query.index).get_deferred_ranking_units(ranked_count);
+            return Ok(result);
         }
         execute_query(self, query, scope, |plan| match scope.distinct {
             Some(path) => rank_distinct(plan, path, scope),

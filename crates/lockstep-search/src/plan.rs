@@ -78,6 +78,7 @@ pub(crate) struct QueryScope<'a, 'p> {
     pub distinct: Option<&'a str>,
 }
 
+#[derive(Default)]
 pub(crate) struct QueryResult<'a> {
     /// It has the hits of the scope's range, and is absent if none were asked for.
     pub ranking: Option<Ranking<'a>>,
@@ -165,6 +166,15 @@ fn list_criteria<'a>(
     let criteria = criteria.into_iter().filter(|(path, _)| !unreadable.contains(path));
     // The opposite direction of a path orders the ties among arrays.
     criteria.unique().collect()
+}
+
+/// The number of criteria up to the last of the parameter `sort`. Without a text, the weights of search
+/// rules follow them.
+pub(crate) fn count_leading_criteria(index: &IndexView, request: &SearchRequest) -> usize {
+    let is_requested = |&(path, direction): &(&str, SortDirection)| {
+        request.sort.iter().any(|it| it.field == path && it.get_direction() == direction)
+    };
+    list_criteria(index, request).iter().rposition(is_requested).map_or(0, |last| last + 1)
 }
 
 impl<'a> QueryPlan<'a, '_> {

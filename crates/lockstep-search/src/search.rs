@@ -86,7 +86,7 @@ pub(crate) fn write_search<'a>(
         }
         check_response_size(output)?;
     }
-    finish_response(start_time, result.is_degraded, output);
+    finish_response(start_time, result.is_degraded || request.has_degraded_rules(), output);
     Ok(SearchSummary { total_hits: result.total_hits, duration: start_time.elapsed() })
 }
 

@@ -54,6 +54,15 @@ impl WorkContext {
         }
     }
 
+    /// Gives `run` a budget of its own, and leaves that of the request unchanged. No other thread may
+    /// charge the request meanwhile.
+    pub fn run_uncharged<T>(&self, run: impl FnOnce() -> T) -> T {
+        let remaining_units = self.0.remaining_units.swap(Self::REQUEST_UNITS, Relaxed);
+        let result = run();
+        self.0.remaining_units.store(remaining_units, Relaxed);
+        result
+    }
+
     pub fn check_cancellation(&self) -> Result<(), WorkError> {
         if self.0.is_canceled.load(Relaxed) { Err(WorkError::Canceled) } else { Ok(()) }
     }

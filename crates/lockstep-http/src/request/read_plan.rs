@@ -98,6 +98,14 @@ pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiRes
             finish(context, &request, ReadOutput { json, summaries, start_time })
                 .map(ReadStep::Finished)
         }
+        ReadStep::ReadDocuments(mut request, finish) => {
+            if context.version.get_search_rules().is_some()
+                && context.api.node.read_state(|state| state.cluster_version()) < 5
+            {
+                request.inline_rule_selections();
+            }
+            Ok(ReadStep::ReadDocuments(request, finish))
+        }
         step => Ok(step),
     }
 }

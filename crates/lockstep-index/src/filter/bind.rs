@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use croaring::Bitmap;
 use lockstep_types::WorkContext;
 
-use super::documents::ListedDocuments;
+use super::documents::{DocumentList, ListedDocuments};
 use super::node::{Leaf, Node, Operation};
 use super::range::RangeTest;
 use super::{Condition, Expression};
@@ -32,6 +32,8 @@ pub(super) struct Binder<'a, 'w> {
     priced_segment: Option<&'a SegmentView>,
     /// `None` for a table that belongs to no segment.
     segment: Option<&'a SegmentView>,
+    /// Whether the expression is part of a selection of search rules that is being cached.
+    is_in_selection: bool,
 }
 
 impl<'a: 'w, 'w> Binder<'a, 'w> {
@@ -44,6 +46,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             work,
             priced_segment,
             segment: Some(segment),
+            is_in_selection: false,
         }
     }
 
@@ -55,6 +58,7 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             work: None,
             priced_segment: None,
             segment: None,
+            is_in_selection: false,
         }
     }
 
@@ -111,7 +115,21 @@ impl<'a: 'w, 'w> Binder<'a, 'w> {
             }
             Expression::Documents(list) => {
                 let segment = self.segment.expect("only the filter of a search lists documents");
-                Operation::Documents(ListedDocuments::new(list, segment))
+                if let DocumentList::Selection(selection) = list {
+                    let prices = self.priced_segment.and_then(|it| it.effective_prices.as_ref());
+                    if !(self.is_in_selection || selection.has_many_conditions()) {
+                        return self.bind_expression(&selection.expression);
+                    } else if let Some(attribute) = prices.map(|it| it.get_attribute())
+                        && selection.get_paths().contains(attribute)
+                    {
+                        return self.bind_expression(selection.separate_prices(attribute));
+                    }
+                }
+                // Later searches need the result, so no cancellation ends the evaluation.
+                let binder = Self { work: None, is_in_selection: true, ..self };
+                Operation::Documents(ListedDocuments::new(list, segment, |expression, ordinals| {
+                    binder.bind_expression(expression).select_documents(ordinals)
+                }))
             }
             Expression::Stored(operands) => {
                 return Self { priced_segment: None, ..self }.bind_expression(&operands[0]);

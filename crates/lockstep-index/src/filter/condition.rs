@@ -180,7 +180,8 @@ impl Condition {
         match (self, other) {
             (Self::In(literals), Self::In(others)) => literals.extend(others),
             (Self::Contains(texts), Self::Contains(others)) => {
-                texts.patterns.extend(others.patterns)
+                texts.patterns.extend(others.patterns);
+                texts.automaton.take();
             }
             _ => unreachable!("only lists of one kind are merged"),
         }

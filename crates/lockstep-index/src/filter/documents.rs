@@ -1,13 +1,15 @@
 //! Conditions that name documents. No filter text has them: search rules add them to a filter.
 
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use croaring::Bitmap;
 use lockstep_codec::row_kernels::visit_set_bits;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use super::rule_selection::RuleSelection;
+use crate::columns::CacheKey;
 use crate::columns::rows::RowBlock;
 use crate::segment::{SegmentId, hash_document_id};
 use crate::{SegmentView, escape_document_id, extract_document_id};
@@ -20,6 +22,8 @@ const MAX_CACHED_SEGMENT_COUNT: usize = 256;
 pub struct IdSet {
     escaped_ids: Vec<String>,
     #[serde(skip)]
+    key: OnceLock<CacheKey>,
+    #[serde(skip)]
     ordinals: RwLock<foldhash::HashMap<SegmentId, Arc<Bitmap>>>,
 }
 
@@ -31,7 +35,7 @@ impl std::fmt::Debug for IdSet {
 
 impl Hash for IdSet {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.escaped_ids.hash(hasher);
+        self.key.get_or_init(|| CacheKey::new(&self.escaped_ids)).hash(hasher);
     }
 }
 
@@ -64,8 +68,13 @@ impl IdSet {
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(super) enum DocumentList {
-    Ids { ids: Arc<IdSet>, primary_key: String },
+    Ids {
+        ids: Arc<IdSet>,
+        primary_key: String,
+    },
     Sequences(Vec<u64>),
+    /// Since cluster version 5.
+    Selection(Arc<RuleSelection>),
 }
 
 /// The listed documents of one segment. Like a posting, it includes the deleted ones.
@@ -75,12 +84,18 @@ pub(super) struct ListedDocuments {
 }
 
 impl ListedDocuments {
-    pub fn new(list: &DocumentList, segment: &SegmentView) -> Self {
+    /// `select_documents` evaluates an expression on some ordinals of `segment`.
+    pub fn new<'l>(
+        list: &'l DocumentList,
+        segment: &SegmentView,
+        select_documents: impl FnOnce(&'l super::Expression, &Bitmap) -> Bitmap,
+    ) -> Self {
         let ordinals = match list {
             DocumentList::Ids { ids, primary_key } => ids.find_ordinals(segment, primary_key),
             DocumentList::Sequences(sequences) => {
                 Arc::new(sequences.iter().filter_map(|it| find_sequence(segment, *it)).collect())
             }
+            DocumentList::Selection(it) => it.find_ordinals(segment, select_documents),
         };
         let selectivity = ordinals.cardinality() as f64 / f64::from(segment.document_count());
         Self { ordinals, selectivity }

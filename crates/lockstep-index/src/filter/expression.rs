@@ -226,6 +226,10 @@ impl Expression {
     ) -> Result<(), ApiError> {
         match self {
             Self::Condition { path, condition } => visit(path, condition),
+            // One condition for each path stands for all, which the search has not written.
+            Self::Documents(DocumentList::Selection(selection)) => {
+                selection.get_paths().iter().try_for_each(|path| visit(path, &Condition::Exists))
+            }
             Self::Documents(_) => Ok(()),
             Self::Range { bounds, condition } => {
                 bounds.iter().try_for_each(|path| visit(path, condition))

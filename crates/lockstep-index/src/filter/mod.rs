@@ -16,6 +16,7 @@ mod node;
 mod parser;
 mod plan;
 mod range;
+mod rule_selection;
 
 use std::sync::Arc;
 

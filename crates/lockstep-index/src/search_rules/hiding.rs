@@ -1,5 +1,5 @@
-//! Keeps the filters of hiding actions evaluable. These checks precede the log, because a shard does
-//! not see the outcomes of the other shards' tasks in its batch.
+//! Keeps the actions of rules applicable. These checks precede the log, because a shard does not
+//! see the outcomes of the other shards' tasks in its batch.
 
 use lockstep_types::{ApiError, ErrorCode};
 
@@ -32,10 +32,29 @@ pub fn check_hiding_filter(
 }
 
 impl Version {
-    /// Fails if the patched rule `uid` hides by a filter that the index of its action cannot evaluate.
+    /// Fails if a pin or weight of the active `rule` names a partitioned index.
+    fn check_ordering_actions(&self, uid: &str, rule: &SearchRule) -> Result<(), ApiError> {
+        let weights = rule.actions.scale.iter().flatten().filter(|it| it.get_weight() > 0.0);
+        let pins = rule.actions.pin.iter().flatten();
+        let mut index_uids = pins.map(|it| &it.index_uid).chain(weights.map(|it| &it.index_uid));
+        let is_partitioned = |uid: &&String| {
+            rule.active && self.indexes.get(*uid).is_some_and(|it| it.list_read_shards().len() > 1)
+        };
+        let Some(index_uid) = index_uids.find_map(|it| it.as_ref().filter(is_partitioned)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "Search rule `{uid}` pins or weights documents of index `{index_uid}`, which is \
+             partitioned over several shards. Only hiding is supported there."
+        );
+        Err(ApiError::new(ErrorCode::FeatureNotSupported, message))
+    }
+
+    /// Fails if the patched rule `uid` has an action that the index which it names cannot apply.
     pub fn check_rule_patch(&self, uid: &str, patch: &RulePatch) -> Result<(), ApiError> {
         let old = self.get_search_rules().and_then(|set| set.rules.get(uid));
         let rule = patch.clone().apply_to(old.map(|it| &**it), 0);
+        self.check_ordering_actions(uid, &rule)?;
         list_hiding_filters(&rule).try_for_each(|(index_uid, filter)| {
             let Some((index_uid, index)) =
                 index_uid.and_then(|it| Some((it, self.indexes.get(it)?)))

@@ -4,14 +4,17 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use itertools::Itertools;
+use lockstep_index::Version;
 use lockstep_index::columns::ColumnValue;
 use lockstep_types::{ApiError, WorkError};
 
 use crate::distinct::{RECORDED_VALUE_UNITS, charge_values};
 use crate::executor::{Executor, PageHit, QueryHits};
+use crate::plan::count_leading_criteria;
 use crate::query_set::BoundQuery;
 use crate::ranking::{RankedHit, RuleScore};
 use crate::request::Federation;
+use crate::rules::rank_remaining_with_rules;
 use crate::validation::add_query_context;
 
 pub(super) struct RankedQuery<'a> {
@@ -40,8 +43,14 @@ pub(super) struct FederatedHit<'a, 'h> {
     pub weighted_score: f64,
     rule_scores: Vec<RuleScore<'a>>,
     /// The merge returns the pinned hits first.
-    pub pin_position: Option<usize>,
+    pub pin: Option<(usize, Precedence<'h>)>,
+    /// For a query without a text, the number of `rule_scores` that precede the weight of search rules,
+    /// and that weight.
+    rule_weight: Option<(usize, f64)>,
 }
+
+/// Whether a rule lacks a precedence, its precedence and its uid. The smallest wins.
+type Precedence<'h> = (bool, Option<u64>, &'h str);
 
 /// Gives each incomplete query its part of `final_hits`, and then `growth` times `count` matches that
 /// share no value with those. Each final hit has the position of its query.
@@ -67,8 +76,14 @@ pub(super) fn rerank_queries<'a>(
         let documents = documents.entry(query.index_uid).or_default();
         let count = count.min(query.get_max_total_hits()).saturating_mul(growth);
         let sequences = Vec::from_iter(documents.keys().copied());
-        let hits = (executor.rank_remaining(query, (path, values), &sequences, count))
-            .map_err(|error| add_query_context(error, query.position))?;
+        let hits = match query.request.get_ordering_rules().zip(ranked.result.ranking.as_mut()) {
+            None => executor.rank_remaining(query, (path, values), &sequences, count),
+            Some((rules, ranking)) => {
+                let query = (query, rules, ranking);
+                rank_remaining_with_rules(executor, query, (path, values), &sequences, count)
+            }
+        };
+        let hits = hits.map_err(|error| add_query_context(error, query.position))?;
         (ranked.omits_duplicates, ranked.is_truncated) = (false, hits.len() == count);
         ranked.result.hits.retain(|hit| documents.get(&hit.sequence) == Some(&query.position));
         ranked.result.hits.extend(hits);
@@ -80,22 +95,33 @@ pub(super) fn rerank_queries<'a>(
 /// `federation.distinct` does a group span indexes. A query gives at most `maxTotalHits` hits.
 /// Numbered pages have at most `maxTotalHits` hits of each index, as their total has.
 pub(super) fn merge_hits<'a, 'h>(
-    executor: &impl Executor<'a>,
+    (executor, version): (&impl Executor<'a>, &Version),
     results: &'h [RankedQuery<'a>],
     federation: &Federation,
     count: usize,
 ) -> Result<MergedHits<'a, 'h>, WorkError> {
+    let has_weights = (results.iter().filter_map(|it| it.query.request.get_ordering_rules()))
+        .any(|rules| !rules.scales.is_empty());
     let lists = results.iter().map(|&RankedQuery { query, weight, ref result, .. }| {
+        let leading_count = (result.ranking.as_ref())
+            .filter(|ranking| has_weights && ranking.get_query().term_count == 0)
+            .map(|_| count_leading_criteria(query.index, query.request));
         result.hits.iter().map(move |hit| {
             let page_hit = PageHit { query, result, hit };
             let (score, rule_scores) = executor.get_scores(page_hit);
-            let pin_position = result.ranking.as_ref().and_then(|it| it.get_pin_position(hit));
+            let pin = result.ranking.as_ref().and_then(|it| it.get_pin(hit));
+            let pin = pin.map(|(position, uid)| {
+                let rule = version.get_search_rules().and_then(|set| set.rules.get(uid));
+                let precedence = rule.and_then(|rule| rule.precedence);
+                (position, (precedence.is_none(), precedence, uid))
+            });
             FederatedHit {
                 page_hit,
                 weight,
                 weighted_score: score * weight,
                 rule_scores,
-                pin_position,
+                pin,
+                rule_weight: leading_count.map(|count| (count, score)),
             }
         })
     });
@@ -159,9 +185,18 @@ pub(super) fn merge_hits<'a, 'h>(
 impl FederatedHit<'_, '_> {
     /// Returns `Less` if `self` comes first.
     fn compare_rank(&self, other: &Self) -> Ordering {
-        if self.pin_position.or(other.pin_position).is_some() {
-            let get_key = |it: &Self| (it.pin_position.is_none(), it.page_hit.query.position);
+        if self.pin.or(other.pin).is_some() {
+            let get_key = |it: &Self| {
+                (it.pin.is_none(), it.pin.map(|(_, rule)| rule), it.page_hit.query.position)
+            };
             return get_key(self).cmp(&get_key(other));
+        } else if let Some(((count, weight), (other_count, other_weight))) =
+            self.rule_weight.zip(other.rule_weight)
+            && weight != other_weight
+            && (self.rule_scores.iter().zip(&other.rule_scores).take(count.max(other_count)))
+                .all(|(left, right)| left == right)
+        {
+            return other_weight.total_cmp(&weight);
         }
         let compare_totals = || other.weighted_score.total_cmp(&self.weighted_score);
         let mut orderings =

@@ -104,7 +104,7 @@ pub(crate) fn write_federation<'a>(
     check_sort_compatibility(&results)?;
 
     let matches = BTreeMap::from_iter(collectors.into_iter().map(|(uid, it)| (uid, it.finish())));
-    let mut merged = merge_hits(executor, &results, federation, merged_count)?;
+    let mut merged = merge_hits((executor, version), &results, federation, merged_count)?;
     if has_mixed_distinct && merged.final_count.is_some() {
         let message = "Inside `.queries`: A hit has several values of its `distinct` attribute, which \
                        needs the same `distinct` in all queries of an index. Use `federation.distinct`.";
@@ -116,12 +116,12 @@ pub(crate) fn write_federation<'a>(
         let final_hits = Vec::from_iter(final_hits.map(|it| (it.query.position, it.hit.clone())));
         growth = growth.saturating_mul(ROUND_GROWTH);
         rerank_queries(executor, &mut results, federation, &final_hits, (merged_count, growth))?;
-        merged = merge_hits(executor, &results, federation, merged_count)?;
+        merged = merge_hits((executor, version), &results, federation, merged_count)?;
     }
     let MergedHits { mut hits, removed_groups, .. } = merged;
     if pin_count > 0 {
-        let pins = hits.extract_if(.., |hit| hit.pin_position.is_some());
-        let pins = pins.filter_map(|hit| Some((hit.pin_position?, hit))).collect();
+        let pins = hits.extract_if(.., |hit| hit.pin.is_some());
+        let pins = pins.filter_map(|hit| Some((hit.pin?.0, hit))).collect();
         crate::rules::insert_pins(&mut hits, pins);
     }
     let has_all_hits =
@@ -161,7 +161,9 @@ pub(crate) fn write_federation<'a>(
     output.push(b']');
     write_pagination(federation.pagination, total_hits, output);
     write_facets(executor, &facets_by_index, &matches, federation, output)?;
-    finish_response(start_time, results.iter().any(|ranked| ranked.result.is_degraded), output);
+    let is_degraded =
+        results.iter().any(|it| it.result.is_degraded || it.query.request.has_degraded_rules());
+    finish_response(start_time, is_degraded, output);
     Ok(SearchSummary { total_hits, duration: start_time.elapsed() })
 }
 

@@ -78,17 +78,17 @@ impl<'a> Ranking<'a> {
         }
     }
 
-    /// The position at which a search rule has pinned `hit`.
-    pub fn get_pin_position(&self, hit: &RankedHit<'_>) -> Option<usize> {
+    /// The position at which a search rule has pinned `hit`, and the uid of that rule.
+    pub fn get_pin(&self, hit: &RankedHit<'_>) -> Option<(usize, &str)> {
         match self.effects.get(&hit.sequence)? {
-            RuleEffect::Pin { position, .. } => Some(*position),
+            RuleEffect::Pin { position, rule_uid } => Some((*position, rule_uid)),
             RuleEffect::Scale { .. } => None,
         }
     }
 
     /// The values by which `hit` compares with the hits of other searches, in order of precedence.
     pub fn get_rule_scores(&self, hit: &RankedHit<'a>) -> Vec<RuleScore<'a>> {
-        let mut scores = self.scores.get_rule_scores(hit);
+        let mut scores = self.get_unweighted_scores(hit);
         if let Some(RuleEffect::Scale { weight, .. }) = self.effects.get(&hit.sequence) {
             for score in &mut scores {
                 if let RuleScore::Relevance(score) = score {
@@ -97,6 +97,11 @@ impl<'a> Ranking<'a> {
             }
         }
         scores
+    }
+
+    /// Like [`Self::get_rule_scores`], before the weights of search rules.
+    pub(crate) fn get_unweighted_scores(&self, hit: &RankedHit<'a>) -> Vec<RuleScore<'a>> {
+        self.scores.get_rule_scores(hit)
     }
 
     pub fn render_score_details(&self, hit: &RankedHit<'_>) -> serde_json::Value {

@@ -31,6 +31,24 @@ pub(crate) struct QueryRules {
     pub visible: Option<Filter>,
     /// Whether positions refer to the hits of a federation. The query then returns its pins first.
     pub is_federated: bool,
+    /// Whether pins or weights were left out, because this node merges the hits of several shards.
+    #[serde(skip)]
+    pub omits_actions: bool,
+}
+
+impl super::SearchRequest {
+    /// Returns the rules if they have a pin or a weight.
+    pub(crate) fn get_ordering_rules(&self) -> Option<&QueryRules> {
+        self.rules.as_deref().filter(|rules| rules.changes_order())
+    }
+
+    /// Whether the resolved request cannot apply some action exactly.
+    pub(crate) fn has_degraded_rules(&self) -> bool {
+        self.rules.as_ref().is_some_and(|rules| {
+            rules.omits_actions
+                || self.filter.as_ref().is_some_and(Filter::has_approximate_selection)
+        })
+    }
 }
 
 impl QueryRules {

@@ -1,72 +1,64 @@
 //! Ranks a query with pins or weights.
 //!
-//! A document that follows the first hits of a plain query can pass one of them only with a higher
-//! weight. So the query is repeated on the documents that outweigh the lightest of those hits, until
-//! there are none. One boost costs two queries, and a demotion usually one.
+//! The rules define one list of matches: the pinned documents by precedence, and then the others by
+//! their weighted scores. Facets and groups count that list, and `distinct` keeps those of its documents
+//! that share no value with an earlier hit. Only then do the pinned hits move to their positions.
+//!
+//! The client pays for the plain query. Every further one has a work budget of its own.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 
-use itertools::Itertools;
-use lockstep_index::columns::{MatchSet, SortKey};
+use lockstep_index::columns::{ColumnValue, MatchSet};
 use lockstep_index::filter::Filter;
 use lockstep_types::ApiError;
 
+use super::weights::{Candidate, Weights};
 use crate::SearchRequest;
+use crate::distinct::ROUND_GROWTH;
 use crate::executor::{Executor, QueryHits};
 use crate::index_matches::IndexMatches;
 use crate::plan::QueryScope;
 use crate::query_set::BoundQuery;
-use crate::ranking::{RankedHit, Ranking, RuleEffect, RuleScore};
-use crate::request::{Pin, QueryRules, Scale};
+use crate::ranking::{RankedHit, Ranking, RuleEffect};
+use crate::request::{Pin, QueryRules};
 
-/// Inserts each pin at its position, or directly after the previous pin or the last hit. Pins of one
-/// position keep their order.
-pub(crate) fn insert_pins<T>(hits: &mut Vec<T>, mut pins: Vec<(usize, T)>) {
-    pins.sort_by_key(|(position, _)| *position);
-    let mut next_position = 0;
+/// Inserts `pins`, which are in order of precedence. Each takes its position, unless an earlier one
+/// names it too. It then takes the next that no pin has. Those beyond the end follow the last hit.
+pub(crate) fn insert_pins<T>(hits: &mut Vec<T>, pins: Vec<(usize, T)>) {
+    let (mut placed, mut displaced) = (BTreeMap::new(), Vec::new());
     for (position, hit) in pins {
-        let position = position.max(next_position).min(hits.len());
-        hits.insert(position, hit);
-        next_position = position + 1;
+        match placed.contains_key(&position) {
+            true => displaced.push((position, hit)),
+            false => drop(placed.insert(position, hit)),
+        }
     }
+    for (mut position, hit) in displaced {
+        while placed.contains_key(&position) {
+            position += 1;
+        }
+        placed.insert(position, hit);
+    }
+    placed.into_iter().for_each(|(position, hit)| hits.insert(position.min(hits.len()), hit));
 }
 
-/// A set of documents.
-enum Selection {
-    None,
-    All,
-    Matches(Filter),
+/// The documents and the values of the distinct attribute that earlier hits have.
+#[derive(Default)]
+struct SeenHits<'a> {
+    sequences: HashSet<u64>,
+    identities: HashSet<ColumnValue<'a>>,
+    values: Vec<ColumnValue<'a>>,
 }
 
-/// Selects the documents for which `weight` times their weights in `scales` exceeds `threshold`.
-fn select_heavier(scales: &[Scale], weight: f64, threshold: f64) -> Selection {
-    use Selection::*;
-    let [scale, others @ ..] = scales else { return if weight > threshold { All } else { None } };
-    let [inside, outside] =
-        [weight * scale.weight, weight].map(|weight| select_heavier(others, weight, threshold));
-    // The heavier side includes the other.
-    let (condition, heavier, lighter) = match scale.weight >= 1.0 {
-        true => (scale.filter.clone(), inside, outside),
-        false => (scale.filter.clone().negate(), outside, inside),
-    };
-    let added = match (heavier, &lighter) {
-        (None, _) | (_, All) => return lighter,
-        (All, _) => condition,
-        (Matches(filter), _) => condition.intersect_with(filter),
-    };
-    Matches(if let Matches(lighter) = lighter {
-        Filter::unite_all([added, lighter])
-    } else {
-        added
-    })
-}
+impl<'a> SeenHits<'a> {
+    fn excludes_hit(&self, hit: &RankedHit<'a>, values: &[ColumnValue<'a>]) -> bool {
+        self.sequences.contains(&hit.sequence)
+            || values.iter().any(|value| self.identities.contains(&value.get_identity()))
+    }
 
-/// A hit, and the bit of each scale that selects it.
-struct Candidate<'a> {
-    hit: RankedHit<'a>,
-    scale_bits: u32,
-    weight: f64,
+    fn add_values(&mut self, values: &[ColumnValue<'a>]) {
+        self.identities.extend(values.iter().map(|value| value.get_identity()));
+        self.values.extend(values);
+    }
 }
 
 struct RuleRanker<'a, 'e, E> {
@@ -76,12 +68,21 @@ struct RuleRanker<'a, 'e, E> {
 }
 
 impl<'a, E: Executor<'a>> RuleRanker<'a, '_, E> {
-    /// Returns the query without its rules, after `change`.
-    fn derive_query(&self, change: impl FnOnce(&mut SearchRequest)) -> BoundQuery<'a> {
+    /// Returns the query without its rules and with a further `filter`, after `change`.
+    fn derive_query(
+        &self,
+        filter: Option<Filter>,
+        change: impl FnOnce(&mut SearchRequest),
+    ) -> BoundQuery<'a> {
         let mut request = self.query.request.clone();
         request.rules = None;
+        request.filter = request.filter.into_iter().chain(filter).reduce(Filter::intersect_with);
         change(&mut request);
         BoundQuery { request: self.query.request.derived.allocate(request), ..self.query }
+    }
+
+    fn run_uncharged<T>(&mut self, run: impl FnOnce(&mut E) -> T) -> T {
+        self.executor.get_work().run_uncharged(|| run(self.executor))
     }
 
     /// Returns the first `count` hits that match `filter` too. Without `needs_text`, those need not
@@ -92,16 +93,14 @@ impl<'a, E: Executor<'a>> RuleRanker<'a, '_, E> {
         (count, distinct): (usize, Option<&'a str>),
         needs_text: bool,
     ) -> Result<Vec<RankedHit<'a>>, ApiError> {
-        let query = self.derive_query(|request| {
-            request.filter =
-                request.filter.take().into_iter().chain([filter]).reduce(Filter::intersect_with);
+        let query = self.derive_query(Some(filter), |request| {
             request.max_counted_hits = Some(count);
             if !needs_text {
                 (request.query, request.score_threshold) = (String::new(), None);
             }
         });
         let scope = QueryScope { hit_range: 0..count, distinct, ..QueryScope::default() };
-        Ok(self.executor.run_query(query, &scope)?.hits)
+        Ok(self.run_uncharged(|executor| executor.run_query(query, &scope))?.hits)
     }
 
     /// Returns the `pins` whose documents pass the filter.
@@ -140,75 +139,80 @@ impl<'a, E: Executor<'a>> RuleRanker<'a, '_, E> {
         Ok(hits)
     }
 
-    /// Replaces the filter of each scale with `maxHits` by its best matches.
-    fn limit_scales(&mut self, scales: &[Scale]) -> Result<Vec<Scale>, ApiError> {
-        let limit_scale = |scale: &Scale| {
-            let Some(count) = scale.max_hits else { return Ok(scale.clone()) };
-            let hits = self.rank_subset(scale.filter.clone(), (count, self.distinct), true)?;
-            let filter = Filter::from_sequences(hits.iter().map(|hit| hit.sequence));
-            Ok(Scale { filter, ..scale.clone() })
-        };
-        scales.iter().map(limit_scale).collect()
+    fn resolve_weights(&mut self, rules: &QueryRules) -> Result<Weights<'a>, ApiError> {
+        Weights::new(&rules.scales, |filter, count| {
+            self.rank_subset(filter, (count, self.distinct), true)
+        })
     }
 
-    fn weigh_hits(&self, mut hits: Vec<RankedHit<'a>>, scales: &[Scale]) -> Vec<Candidate<'a>> {
-        hits.sort_unstable_by_key(|hit| (hit.segment, hit.ordinal));
-        let create_candidate = |hit| Candidate { hit, scale_bits: 0, weight: 1.0 };
-        let mut candidates = Vec::from_iter(hits.into_iter().map(create_candidate));
-        for group in candidates.chunk_by_mut(|left, right| left.hit.segment == right.hit.segment) {
-            let segment = &self.query.index.segments()[group[0].hit.segment];
-            for (bit, scale) in scales.iter().enumerate() {
-                let mut ordinals = Vec::from_iter(group.iter().map(|it| it.hit.ordinal));
-                scale.filter.bind_segment(segment).retain_matches(&mut ordinals);
-                for it in
-                    group.iter_mut().filter(|it| ordinals.binary_search(&it.hit.ordinal).is_ok())
-                {
-                    (it.scale_bits, it.weight) =
-                        (it.scale_bits | 1 << bit, it.weight * scale.weight);
-                }
-            }
-        }
-        candidates
-    }
-
-    /// Extends `hits`, the first `count` of the plain query, by every document that can pass them.
-    fn collect_candidates(
-        &mut self,
-        (mut hits, count): (Vec<RankedHit<'a>>, usize),
-        scales: &[Scale],
-    ) -> Result<Vec<Candidate<'a>>, ApiError> {
-        let mut candidates = BTreeMap::new();
-        loop {
-            let is_complete = hits.len() < count && self.distinct.is_none();
-            let round = self.weigh_hits(hits, scales);
-            let min_weight = round.iter().map(|it| it.weight).reduce(f64::min);
-            candidates.extend(round.into_iter().map(|it| (it.hit.sequence, it)));
-            let heavier =
-                min_weight.filter(|_| !is_complete).map(|it| select_heavier(scales, 1.0, it));
-            let Some(Selection::Matches(filter)) = heavier else {
-                return Ok(candidates.into_values().collect());
-            };
-            hits = self.rank_subset(filter, (count, self.distinct), true)?;
-        }
+    fn list_values(&self, hit: &RankedHit<'a>) -> Vec<ColumnValue<'a>> {
+        self.distinct.map_or_else(Vec::new, |path| self.executor.list_values(self.query, path, hit))
     }
 
     /// Returns whether `hit` is a document and a group that `seen` lacks, and adds it.
     fn add_unseen(&self, hit: &RankedHit<'a>, seen: &mut SeenHits<'a>) -> bool {
-        let values = self.distinct.map(|path| self.executor.list_values(self.query, path, hit));
-        let values = Vec::from_iter(values.into_iter().flatten().map(|value| value.get_identity()));
-        let is_new =
-            values.iter().all(|value| !seen.1.contains(value)) && seen.0.insert(hit.sequence);
-        seen.1.extend(values.into_iter().filter(|_| is_new));
+        let values = self.list_values(hit);
+        let is_new = !seen.excludes_hit(hit, &values);
+        if is_new {
+            seen.sequences.insert(hit.sequence);
+            seen.add_values(&values);
+        }
         is_new
     }
 
-    /// Adds the pinned `hits` that the text does not match to the total and the matches of `result`.
+    /// Returns the first `count` matches of the text that `seen` does not exclude, by their weighted
+    /// scores. They can share values at `path`.
+    fn rank_unseen(
+        &mut self,
+        (weights, ranking): (&Weights<'a>, &Ranking<'a>),
+        (path, seen): (&'a str, &SeenHits<'a>),
+        count: usize,
+    ) -> Result<Vec<Candidate<'a>>, ApiError> {
+        let (query, sequences) = (self.query, Vec::from_iter(seen.sequences.iter().copied()));
+        let mut rank_matches = |filter| {
+            let query = self.derive_query(filter, |_| {});
+            self.run_uncharged(|it| {
+                it.rank_remaining(query, (path, &seen.values), &sequences, count)
+            })
+        };
+        let first = (rank_matches(None)?, count);
+        let mut candidates =
+            weights.order_hits((query, ranking), first, |filter| rank_matches(Some(filter)))?;
+        candidates.retain(|it| !seen.excludes_hit(&it.hit, &self.list_values(&it.hit)));
+        candidates.truncate(count);
+        Ok(candidates)
+    }
+
+    /// Returns the first `count` hits that follow `seen`, if documents can have several values at `path`.
+    /// Which ones are duplicates then depends on their order, so no plain query can remove them.
+    fn select_overlapping(
+        &mut self,
+        order: (&Weights<'a>, &Ranking<'a>),
+        (path, seen): (&'a str, &mut SeenHits<'a>),
+        count: usize,
+    ) -> Result<Vec<Candidate<'a>>, ApiError> {
+        let (mut hits, mut capacity) = (Vec::new(), count);
+        while hits.len() < count {
+            capacity = capacity.saturating_mul(ROUND_GROWTH);
+            let candidates = self.rank_unseen(order, (path, seen), capacity)?;
+            let (is_exhausted, missing_count) = (candidates.len() < capacity, count - hits.len());
+            let unseen = candidates.into_iter().filter(|it| self.add_unseen(&it.hit, seen));
+            hits.extend(unseen.take(missing_count));
+            if is_exhausted {
+                break;
+            }
+        }
+        Ok(hits)
+    }
+
+    /// Adds the pinned hits that the text does not match to the total and the matches of `result`. With
+    /// `counts_groups`, the total becomes the number of groups, which no order of the matches exceeds.
     fn count_unmatched(
         &mut self,
-        hits: &[RankedHit<'a>],
         result: &mut QueryHits<'a>,
+        counts_groups: bool,
     ) -> Result<(), ApiError> {
-        let segments = self.query.index.segments();
+        let (segments, hits) = (self.query.index.segments(), &result.unmatched_pins);
         for (number, matches) in result.matches.iter_mut().enumerate() {
             let mut ordinals = hits.iter().filter(|hit| hit.segment == number).peekable();
             if ordinals.peek().is_some() {
@@ -218,101 +222,106 @@ impl<'a, E: Executor<'a>> RuleRanker<'a, '_, E> {
             }
         }
         result.total_hits = self.query.get_max_total_hits().min(result.total_hits + hits.len());
-        if self.distinct.is_some() && !hits.is_empty() {
+        if counts_groups {
             let matches = std::mem::take(&mut result.matches);
             let matches = IndexMatches::from_query(self.query, self.distinct, matches);
-            result.total_hits = self.executor.count_hits(&matches)?;
+            result.total_hits = self.run_uncharged(|executor| executor.count_hits(&matches))?;
             result.matches = matches.matches;
         }
         Ok(())
     }
 }
 
-/// Sequences, and values of the distinct attribute.
-type SeenHits<'a> = (HashSet<u64>, HashSet<lockstep_index::columns::ColumnValue<'a>>);
-
-/// Returns the sort keys that precede the weighted score, and the score.
-fn split_scores<'a>(
-    ranking: &Ranking<'a>,
-    hit: &RankedHit<'a>,
-    is_sorted: bool,
-) -> (Vec<SortKey<'a>>, f64) {
-    let (mut keys, has_terms) = (Vec::new(), ranking.get_query().term_count > 0);
-    for score in ranking.get_rule_scores(hit) {
-        match score {
-            RuleScore::Sort(key) if has_terms || is_sorted => keys.push(key),
-            RuleScore::Relevance(score) if has_terms => return (keys, score),
-            _ => {}
-        }
-    }
-    (keys, 1.0)
-}
-
-fn sort_candidates<'a>(
-    candidates: Vec<Candidate<'a>>,
-    ranking: &Ranking<'a>,
-    is_sorted: bool,
-) -> Vec<Candidate<'a>> {
-    let scored = candidates.into_iter().map(|it| (split_scores(ranking, &it.hit, is_sorted), it));
-    let sorted = scored.sorted_by(
-        |((left_keys, left_score), left), ((right_keys, right_score), right)| -> Ordering {
-            (left_keys.cmp(right_keys))
-                .then((right_score * right.weight).total_cmp(&(left_score * left.weight)))
-                .then_with(|| left.hit.cmp(&right.hit))
-        },
-    );
-    sorted.map(|(_, candidate)| candidate).collect()
-}
-
 /// Like `Executor::run_query`, on an `executor` that has all documents of the index.
+/// `has_several_values` says whether a match of `query` can have several values of the distinct attribute.
 pub(crate) fn rank_with_rules<'a>(
     executor: &mut impl Executor<'a>,
-    query: BoundQuery<'a>,
+    (query, rules): (BoundQuery<'a>, &'a QueryRules),
     scope: &QueryScope<'a, '_>,
-    rules: &'a QueryRules,
+    has_several_values: bool,
 ) -> Result<QueryHits<'a>, ApiError> {
     let mut ranker = RuleRanker { executor, query, distinct: scope.distinct };
-    let (mut pins, mut seen) = (ranker.find_pinned_hits(&rules.pins)?, SeenHits::default());
+    let pinned = ranker.find_pinned_hits(&rules.pins)?;
+    let unmatched = ranker.list_unmatched(pinned.iter().map(|(_, hit)| hit.clone()).collect())?;
+    let overlapping_path = scope.distinct.filter(|_| {
+        has_several_values || unmatched.iter().any(|hit| ranker.list_values(hit).len() > 1)
+    });
+    let (mut pins, mut seen) = (pinned.clone(), SeenHits::default());
     pins.retain(|(_, hit)| ranker.add_unseen(hit, &mut seen));
-    let unmatched = ranker.list_unmatched(pins.iter().map(|(_, hit)| hit.clone()).collect())?;
-    let count = if scope.hit_range.is_empty() { 0 } else { scope.hit_range.end + pins.len() };
-    let counts_groups = scope.distinct.is_some() && !unmatched.is_empty();
-    let facets = scope.facets.or(counts_groups.then_some(&[]));
-    let plain_scope = QueryScope { hit_range: 0..count, facets, ..*scope };
-    let plain_query = ranker.derive_query(|_| {});
-    let mut result = ranker.executor.run_query(plain_query, &plain_scope)?;
-    ranker.count_unmatched(&unmatched, &mut result)?;
+
+    let counts_by_order = overlapping_path.is_some() && scope.needs_exact_total;
+    let end = if scope.hit_range.is_empty() { 0 } else { scope.hit_range.end };
+    // With one value each, a pin removes at most one hit.
+    let count = if end == 0 { usize::from(counts_by_order) } else { end + pins.len() };
+    let counts_groups =
+        overlapping_path.is_some() || scope.distinct.is_some() && !unmatched.is_empty();
+    let plain_scope = QueryScope {
+        hit_range: 0..count,
+        needs_exact_total: scope.needs_exact_total && !counts_groups,
+        facets: scope.facets.or(counts_groups.then_some(&[])),
+        distinct: scope.distinct,
+    };
+    let plain_query = ranker.derive_query(None, |_| {});
+    let result = ranker.executor.run_query(plain_query, &plain_scope)?;
+    let mut result = QueryHits { unmatched_pins: unmatched, ..result };
+    ranker.count_unmatched(&mut result, counts_groups)?;
     let Some(ranking) = result.ranking.as_mut().filter(|_| count > 0) else { return Ok(result) };
 
-    let mut hits = std::mem::take(&mut result.hits);
-    if !rules.scales.is_empty() && !hits.is_empty() {
-        let scales = ranker.limit_scales(&rules.scales)?;
-        let candidates = ranker.collect_candidates((hits, count), &scales)?;
-        hits = Vec::new();
-        for Candidate { hit, scale_bits, weight } in
-            sort_candidates(candidates, ranking, !query.request.sort.is_empty())
-        {
-            if scale_bits != 0 {
-                let selected =
-                    scales.iter().enumerate().filter(|(bit, _)| scale_bits >> bit & 1 == 1);
-                let actions = selected.map(|(_, it)| (it.rule_uid.clone(), it.weight)).collect();
-                ranking.effects.insert(hit.sequence, RuleEffect::Scale { weight, actions });
-            }
-            hits.push(hit);
+    let hits = std::mem::take(&mut result.hits);
+    let weights =
+        if hits.is_empty() { Weights::default() } else { ranker.resolve_weights(rules)? };
+    let mut candidates;
+    if let Some(path) = overlapping_path {
+        let count = if counts_by_order { end.max(result.total_hits) } else { end };
+        candidates = ranker.select_overlapping((&weights, ranking), (path, &mut seen), count)?;
+        if counts_by_order || candidates.len() < count {
+            result.total_hits = result.total_hits.min(pins.len() + candidates.len());
         }
+    } else {
+        // Under `distinct`, a short list still lacks the duplicates of its hits.
+        let first = (hits, if scope.distinct.is_some() { 0 } else { count });
+        candidates = weights.order_hits((query, ranking), first, |filter| {
+            ranker.rank_subset(filter, (count, scope.distinct), true)
+        })?;
+        candidates.retain(|it| ranker.add_unseen(&it.hit, &mut seen));
     }
-    hits.retain(|hit| ranker.add_unseen(hit, &mut seen));
-    for (Pin { position, rule_uid, .. }, hit) in &pins {
+    candidates.truncate(end);
+    let mut hits =
+        Vec::from_iter(candidates.into_iter().map(|it| weights.record_effect(it, ranking)));
+    for (Pin { position, rule_uid, .. }, hit) in &pinned {
         let effect = RuleEffect::Pin { position: *position, rule_uid: rule_uid.clone() };
         ranking.effects.insert(hit.sequence, effect);
     }
-    hits.truncate(scope.hit_range.end);
     if rules.is_federated {
         hits.splice(..0, pins.into_iter().map(|(_, hit)| hit));
     } else {
         insert_pins(&mut hits, pins.into_iter().map(|(pin, hit)| (pin.position, hit)).collect());
-        hits.truncate(scope.hit_range.end);
+        hits.truncate(end);
         hits.drain(..scope.hit_range.start.min(hits.len()));
     }
     Ok(QueryHits { hits, ..result })
+}
+
+/// Like `Executor::rank_remaining`, in the order of a federated query with `rules`. `ranking` is that of
+/// its result.
+pub(crate) fn rank_remaining_with_rules<'a>(
+    executor: &mut impl Executor<'a>,
+    (query, rules, ranking): (BoundQuery<'a>, &'a QueryRules, &mut Ranking<'a>),
+    (path, values): (&'a str, &[ColumnValue<'a>]),
+    sequences: &[u64],
+    count: usize,
+) -> Result<Vec<RankedHit<'a>>, ApiError> {
+    let mut ranker = RuleRanker { executor, query, distinct: Some(path) };
+    let mut seen =
+        SeenHits { sequences: sequences.iter().copied().collect(), ..Default::default() };
+    seen.add_values(values);
+    let pinned = ranker.find_pinned_hits(&rules.pins)?.into_iter().map(|(_, hit)| hit);
+    let mut hits =
+        Vec::from_iter(pinned.filter(|it| !seen.excludes_hit(it, &ranker.list_values(it))));
+    seen.sequences.extend(hits.iter().map(|hit| hit.sequence));
+    let weights = ranker.resolve_weights(rules)?;
+    let candidates = ranker.rank_unseen((&weights, ranking), (path, &seen), count)?;
+    hits.extend(candidates.into_iter().map(|it| weights.record_effect(it, ranking)));
+    hits.truncate(count);
+    Ok(hits)
 }

@@ -35,19 +35,26 @@ fn resolve_weight(
     create_rules(settings, restrictions).resolve_action(restrictions.filter.as_ref(), filter).ok()
 }
 
-/// Returns the filter of a hiding action, or `None` if it selects nothing. An action for all indexes
-/// uses the conditions that this one can evaluate, and one that names this index needs them all.
+/// Returns the conditions of the filter of a hiding action that the index can evaluate, and whether they
+/// may match more than it does. An action that names the index hides every document that it could
+/// select, and fails if that is any. One for all indexes must tolerate unrelated ones, so it hides those
+/// that it certainly selects.
 fn resolve_hiding(
-    (rule_uid, filter, is_named): (&str, &Filter, bool),
+    (rule_uid, scale, filter): (&str, &ActiveScale, &Filter),
     (index_uid, settings): (&str, &Settings),
     restrictions: &Restrictions,
-) -> Result<Option<Filter>, ApiError> {
+) -> Result<(Option<Filter>, bool), ApiError> {
     let (rules, tenant) = (create_rules(settings, restrictions), restrictions.filter.as_ref());
-    if is_named {
-        check_hiding_filter((rule_uid, filter), (index_uid, None, settings), ERROR_CODE)?;
-        return rules.resolve_action(tenant, filter).map(Some);
-    }
-    rules.remove_unfilterable(filter).map(|it| rules.resolve_action(tenant, &it)).transpose()
+    let check = || check_hiding_filter((rule_uid, filter), (index_uid, None, settings), ERROR_CODE);
+    let (evaluable, is_approximate) = match scale.index_uid.as_ref().map(|_| check()) {
+        None => (rules.remove_unfilterable(filter), false),
+        Some(Ok(())) => (Some(filter.clone()), false),
+        Some(Err(error)) => match rules.widen_unfilterable(filter) {
+            None if scale.ids.is_none() => return Err(error),
+            widened => (widened, true),
+        },
+    };
+    Ok((evaluable.map(|it| rules.resolve_action(tenant, &it)).transpose()?, is_approximate))
 }
 
 fn remove_negations<'a>(query: &'a str, index: &IndexView) -> Cow<'a, str> {
@@ -59,10 +66,12 @@ fn remove_negations<'a>(query: &'a str, index: &IndexView) -> Cow<'a, str> {
     query.char_indices().map(|(offset, it)| if is_negated(offset) { ' ' } else { it }).collect()
 }
 
+/// Without `has_hits`, the order does not matter. Without `can_order`, only hiding applies.
 fn select_actions(
     rules: &RuleSet,
     (index_uid, index): (&str, &IndexView),
     request: &SearchRequest,
+    (has_hits, can_order): (bool, bool),
 ) -> Result<Option<QueryRules>, ApiError> {
     let rules = rules.find_rules(&remove_negations(&request.query, index), request.filter.as_ref());
     let Some(primary_key) = index.primary_key().filter(|_| !rules.is_empty()) else {
@@ -77,18 +86,25 @@ fn select_actions(
             rule_uid: rule.uid.clone(),
         })
     });
-    let pins = Vec::from_iter(pins.unique_by(|pin| pin.id.clone()).take(MAX_PIN_COUNT));
-    let (mut scales, mut hidden) = (Vec::new(), Vec::new());
+    let mut pins = Vec::from_iter(pins.unique_by(|pin| pin.id.clone()).take(MAX_PIN_COUNT));
+    let (mut scales, mut hidden, mut is_approximate) = (Vec::new(), Vec::new(), false);
     for (rule, scale) in rules.iter().flat_map(|it| it.scales.iter().map(move |scale| (it, scale)))
     {
         let ActiveScale { weight, max_hits, .. } = *scale;
-        if !is_for_index(&scale.index_uid) || (weight > 0.0 && scales.len() == MAX_SCALE_COUNT) {
+        let skips_weights = !has_hits || scales.len() == MAX_SCALE_COUNT;
+        if !is_for_index(&scale.index_uid) || (weight > 0.0 && skips_weights) {
             continue;
         }
         let own = match &scale.filter {
             Some(filter) if weight == 0.0 => {
-                let action = (&*rule.uid, filter, scale.index_uid.is_some());
-                Some(resolve_hiding(action, (index_uid, settings), restrictions)?)
+                let (filter, is_widened) = resolve_hiding(
+                    (&rule.uid, scale, filter),
+                    (index_uid, settings),
+                    restrictions,
+                )?;
+                is_approximate |= is_widened;
+                // If widening has left no condition, the ids alone decide.
+                (filter.is_some() || !is_widened).then_some(filter)
             }
             filter => filter.as_ref().map(|it| resolve_weight(it, settings, restrictions)),
         };
@@ -101,13 +117,19 @@ fn select_actions(
             scales.push(Scale { weight, filter, max_hits, rule_uid: rule.uid.clone() });
         }
     }
+    let omits_actions = !(can_order || pins.is_empty() && scales.is_empty());
+    if omits_actions {
+        (pins, scales) = Default::default();
+    }
     let visible = (!hidden.is_empty()).then(|| {
         let pinned_ids = (!pins.is_empty()).then(|| IdSet::new(pins.iter().map(|pin| &pin.id)));
         let pinned = pinned_ids.map(|ids| Filter::from_ids(ids, primary_key));
-        Filter::unite_all([Filter::unite_all(hidden).negate()].into_iter().chain(pinned))
+        let hidden = Filter::unite_all(hidden).into_rule_selection(is_approximate);
+        Filter::unite_all([hidden.negate()].into_iter().chain(pinned))
     });
-    let rules = QueryRules { pins, scales, visible, is_federated: false };
-    Ok(Some(rules).filter(|rules| rules.changes_order() || rules.visible.is_some()))
+    let rules = QueryRules { pins, scales, visible, is_federated: false, omits_actions };
+    Ok(Some(rules)
+        .filter(|rules| rules.changes_order() || rules.visible.is_some() || omits_actions))
 }
 
 impl ReadRequest {
@@ -118,24 +140,10 @@ impl ReadRequest {
         let merges_shards = is_federated && self.list_shards(version).len() > 1;
         let apply_rules = |index_uid: &str, request: &mut SearchRequest, has_hits: bool| {
             let Some(index) = version.indexes.get(index_uid) else { return Ok(()) };
-            let Some(mut rules) = select_actions(rule_set, (index_uid, index), request)? else {
-                return Ok(());
-            };
-            rules.is_federated = is_federated;
-            rules.scales.retain(|_| has_hits);
-            let is_partitioned = index.get_placement().is_some_and(|it| it.list_shards().len() > 1);
-            let uids = rules.pins.iter().map(|it| &it.rule_uid);
-            if let Some(uid) = uids.chain(rules.scales.iter().map(|it| &it.rule_uid)).next()
-                && (is_partitioned || merges_shards)
-            {
-                let message = format!(
-                    "Search rule `{uid}` pins or weights documents of index `{index_uid}`, and this \
-                     search merges the hits of several shards. Only hiding is supported there; give \
-                     the action the `indexUid` of another index, or deactivate the rule."
-                );
-                return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
-            }
-            request.rules = Some(Box::new(rules));
+            let can_order = !merges_shards && index.list_read_shards().len() <= 1;
+            let rules =
+                select_actions(rule_set, (index_uid, index), request, (has_hits, can_order))?;
+            request.rules = rules.map(|rules| Box::new(QueryRules { is_federated, ..rules }));
             Ok(())
         };
         match self {
@@ -146,6 +154,26 @@ impl ReadRequest {
             Self::MultiSearch(request) => (request.queries.iter_mut())
                 .try_for_each(|query| apply_rules(&query.index_uid, &mut query.request, true)),
             Self::Fetch { .. } | Self::Document { .. } => Ok(()),
+        }
+    }
+
+    /// Prepares the request for the nodes of cluster version 4. See [`Filter::inline_rule_selections`].
+    pub fn inline_rule_selections(&mut self) {
+        let inline_selections = |request: &mut SearchRequest| {
+            if let Some(QueryRules { visible: Some(visible), omits_actions, .. }) =
+                request.rules.as_deref_mut()
+            {
+                *omits_actions |= visible.has_approximate_selection();
+                *visible = visible.inline_rule_selections();
+            }
+        };
+        match self {
+            Self::Search { request, .. } => inline_selections(request),
+            Self::FacetSearch { request, .. } => inline_selections(&mut request.search),
+            Self::MultiSearch(request) => {
+                request.queries.iter_mut().for_each(|query| inline_selections(&mut query.request))
+            }
+            Self::Fetch { .. } | Self::Document { .. } => {}
         }
     }
 }

@@ -167,8 +167,11 @@ fn read_answer(engine: &TestEngine, request: &ReadRequest) -> Result<Value, ApiE
     let answer = read_one_node(&version, &local_request);
     for cluster in &engine.clusters {
         let (versions, mut request) = (cluster.lock().unwrap().list_versions(), request.clone());
-        if request.apply_search_rules(&versions[0]).is_ok() {
-            assert_eq!(read_shards(&versions, &request).0, answer);
+        request.apply_search_rules(&versions[0]).unwrap();
+        let sharded = read_shards(&versions, &request).0;
+        // A partitioned index leaves out pins and weights.
+        if !sharded.as_ref().is_ok_and(|it| it.0.contains(r#""degraded":true"#)) {
+            assert_eq!(sharded, answer);
         }
     }
     Ok(answer?.0.parse().unwrap())
@@ -234,19 +237,17 @@ fn an_action_reads_the_visible_elements() {
 #[test]
 fn a_hiding_filter_that_is_partly_filterable_hides_what_it_can_or_refuses() {
     let engine = create_small_engine(&["recalled"]);
-    for (filter, expected) in [
-        ("recalled = true OR status = discontinued", &[1, 3][..]),
-        ("NOT (recalled != true AND status = sold)", &[1, 3]),
-        ("recalled = true AND status != sold", &[1, 2, 3]),
-        ("status != sold", &[1, 2, 3]),
+    let refusal = || Err(ErrorCode::InvalidSearchFilter);
+    for (filter, expected, expected_if_named) in [
+        ("recalled = true OR status = discontinued", &[1, 3][..], refusal()),
+        ("NOT (recalled != true AND status = sold)", &[1, 3], refusal()),
+        ("recalled = true AND status != sold", &[1, 2, 3], Ok(vec![1, 3])),
+        ("status != sold", &[1, 2, 3], refusal()),
     ] {
         update_rule(&engine, "rule", &create_scale_rule(filter, 0, None));
         assert_eq!(list_hits(&engine, Restrictions::default()).unwrap(), expected, "{filter}");
         update_rule(&engine, "rule", &create_scale_rule(filter, 0, Some(INDEX_UID)));
-        assert_eq!(
-            list_hits(&engine, Restrictions::default()),
-            Err(ErrorCode::InvalidSearchFilter)
-        );
+        assert_eq!(list_hits(&engine, Restrictions::default()), expected_if_named, "{filter}");
     }
 }
 

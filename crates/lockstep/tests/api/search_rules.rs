@@ -137,7 +137,12 @@ async fn with_shards_a_window_opens_by_itself_and_a_partitioned_index_only_hides
     }
     let rule = json!({"actions": {"pin": [{"id": "3", "position": 0}]}});
     client.run_task(Method::PATCH, RULE_PATH, &rule).await?;
-    assert_error(&client.get("/indexes/offers/search").await?, 400, "feature_not_supported");
+    let response = client.get_json("/indexes/offers/search").await?;
+    assert_eq!(collect_field(&response["hits"], "id"), [1, 2, 3]);
+    assert_eq!(response["degraded"], true);
+    let rule = json!({"actions": {"pin": [{"id": "3", "position": 0, "indexUid": "offers"}]}});
+    let response = client.send_json(Method::PATCH, RULE_PATH, &rule).await?;
+    assert_error(&response, 400, "feature_not_supported");
     client.run_task(Method::DELETE, RULES_PATH, &json!({})).await?;
     assert_eq!(search_ids(&client, "/indexes/offers/search").await?, [1, 2, 3]);
     Ok(())
@@ -163,8 +168,12 @@ async fn no_write_leaves_a_hiding_rule_without_its_attribute() -> Result<()> {
         (json!({"filterableAttributes": null}), json!([{"indexes": ["parts_new", "parts"]}]));
     let response = client.send_json(Method::PATCH, SETTINGS_PATH, &reset).await?;
     assert_error(&response, 400, "invalid_settings_filterable_attributes");
-    let response = client.send_json(Method::POST, "/swap-indexes", &swap).await?;
-    assert_error(&response, 400, "invalid_swap_indexes");
+    let unnamed = json!({"actions": {"scale": [{"weight": 0, "filter": "recalled = true"}]}});
+    for rule in [&unnamed, &rule] {
+        client.run_task(Method::PATCH, RULE_PATH, rule).await?;
+        let response = client.send_json(Method::POST, "/swap-indexes", &swap).await?;
+        assert_error(&response, 400, "invalid_swap_indexes");
+    }
 
     client.run_task(Method::PATCH, "/indexes/parts_new/settings", &settings).await?;
     client.run_task(Method::POST, "/swap-indexes", &swap).await?;

@@ -91,13 +91,23 @@ impl ElementRules<'_> {
     /// Returns the filter of the documents that `filter` matches whatever its conditions on attributes
     /// that are not filterable give, or `None` if there can be no such document.
     pub fn remove_unfilterable(self, filter: &Filter) -> Option<Filter> {
+        self.replace_unfilterable(filter, false)
+    }
+
+    /// Returns the filter of the documents that `filter` can match, depending on its conditions on
+    /// attributes that are not filterable, or `None` if that can be any document.
+    pub fn widen_unfilterable(self, filter: &Filter) -> Option<Filter> {
+        self.replace_unfilterable(filter, true)
+    }
+
+    fn replace_unfilterable(self, filter: &Filter, is_widened: bool) -> Option<Filter> {
         let keep_filterable = |expression: &Arc<Expression>| match &**expression {
             Expression::Condition { path, condition } => {
                 is_filterable(self.settings, path, condition).then(|| expression.clone())
             }
             _ => Some(expression.clone()),
         };
-        replace_conditions(&filter.0, false, &keep_filterable).map(Filter)
+        replace_conditions(&filter.0, is_widened, &keep_filterable).map(Filter)
     }
 
     /// Resolves the filter of an action for a search with the `tenant`'s filter. The result reads no

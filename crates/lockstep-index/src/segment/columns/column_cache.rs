@@ -8,7 +8,7 @@ use croaring::Bitmap;
 use super::prices::NetCandidates;
 use super::ranges::SpanTable;
 use super::rows::{LaneFactors, LaneNumbers, RangeTableCache, RowSetCache, SummaryCache};
-use super::{CacheKey, CodeSet};
+use super::{CacheKey, CachedSelection, CodeSet};
 use crate::cache::{SectionCache, estimate_bitmap_bytes};
 use crate::segment::LiveSetId;
 
@@ -70,6 +70,7 @@ pub(super) struct ColumnCaches {
     pub live_counts: SectionCache<AnchorKey, (LiveSetId, u64)>,
     pub tables: SectionCache<(AnchorKey, usize), CountTable>,
     pub text_bases: SectionCache<CacheKey, Bitmap>,
+    pub selections: SectionCache<CacheKey, CachedSelection>,
     pub row_sets: RowSetCache,
     pub range_tables: RangeTableCache,
     pub summaries: SummaryCache,
