@@ -6,7 +6,7 @@
 
 **Cause.** Any validation error dropped the whole action.
 
-**Fix.** A settings change, swap or rule that would leave a hiding filter without an attribute is refused before the log. If an index gets into that state otherwise, as by being created later, a search that the action names fails instead of showing the parts. An action for all indexes must tolerate unrelated ones, so there it hides the documents that match whatever the missing conditions give.
+**Fix.** A settings change, swap or rule that would leave a hiding filter without an attribute is refused before the log. If an index gets into that state otherwise, as by being created later, a search that the action names [hides all that it could select](rules-fail-searches.md). An action for all indexes must tolerate unrelated ones, so there it hides the documents that match whatever the missing conditions give.
 
 Failing the task instead was rejected. Rules and settings can be on different shards, which do not see each other's outcomes within a batch, so replicas could disagree. Evaluating the filter on the stored documents would scan the index.
 

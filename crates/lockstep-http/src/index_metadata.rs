@@ -11,7 +11,7 @@ use lockstep_cluster::{Node, build_unknown_outcome_error};
 use lockstep_index::{MetadataCopy, Version};
 use lockstep_runtime::{Lane, Priority};
 use lockstep_tasks::{ReplayTask, TaskOperation, TaskState, TaskType};
-use lockstep_types::{ApiError, AppliedPosition, ErrorCode};
+use lockstep_types::{ApiError, AppliedPosition, ErrorCode, RULES_INDEX_UID};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -156,6 +156,7 @@ impl<'a> MetadataLookup<'a> {
         let leases = &self.api.node.replica().leases;
         if let Some(version) = self.api.engine.get_version()
             && leases.get_freshness(version.position.as_ref()).is_some_and(|it| !it.stale)
+            && count_tasks(version.position) >= self.query.min_task_count
         {
             return Ok(version);
         }
@@ -183,6 +184,24 @@ impl<'a> MetadataLookup<'a> {
         if check(&*self.fetch_finished_version().await?).is_ok() {
             return Ok(None);
         }
+        Ok(self.find_acknowledged_version().await?.and_then(|version| check(&version).err()))
+    }
+
+    /// Makes the later lookups reflect every acknowledged change of the search rules.
+    pub async fn require_acknowledged_rules(&mut self) -> ApiResult<()> {
+        self.pass_read_barrier().await?;
+        let index_uids = Some([RULES_INDEX_UID.to_owned()].into());
+        let rules = MetadataQuery { index_uids, min_task_count: 0 };
+        self.query.min_task_count = self.api.node.read_state(|state| {
+            let tasks = state.get_replay_tasks_from(count_tasks(state.last_finished_position()));
+            tasks.filter(|task| rules.is_affected_by(task, None)).last().map_or(0, |it| it.uid + 1)
+        });
+        Ok(())
+    }
+
+    /// Returns metadata that reflects the unfinished writes too, unless they take longer than
+    /// [`EARLIER_SETTINGS_TIMEOUT`].
+    pub async fn find_acknowledged_version(&self) -> ApiResult<Option<Arc<Version>>> {
         self.pass_read_barrier().await?;
         let deadline = Instant::now() + EARLIER_SETTINGS_TIMEOUT;
         let is_selected = |uid: &str| self.query.selects_index(uid);
@@ -192,9 +211,7 @@ impl<'a> MetadataLookup<'a> {
             }
             sleep(POLL_INTERVAL).await;
         }
-        let version =
-            self.wait_for_version(MetadataQuery::count_required_registered_tasks, deadline);
-        Ok(version.await.and_then(|version| check(&version).err()))
+        Ok(self.wait_for_version(MetadataQuery::count_required_registered_tasks, deadline).await)
     }
 
     /// Returns once the task state of this node has the cluster's version.
@@ -237,6 +254,7 @@ impl<'a> MetadataLookup<'a> {
         let local = local.unwrap_or_default();
         let min_task_count =
             api.node.read_state(|state| count_required_tasks(&self.query, state, &local));
+        let min_task_count = min_task_count.max(self.query.min_task_count);
         let query = MetadataQuery { min_task_count, ..self.query.clone() };
         let local_version = async {
             loop {

@@ -174,7 +174,8 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
         seen_uids.iter().try_for_each(|uid| access.check_price_index(&version, uid))?;
     }
     let uids = seen_uids.iter().map(String::as_str).chain([RULES_INDEX_UID]);
-    let lookup = MetadataLookup::new(api, request, uids);
+    let mut lookup = MetadataLookup::new(api, request, uids);
+    lookup.require_acknowledged_rules().await?;
     let validation_error =
         lookup.find_validation_error(|version| check_swapped_settings(version, &swaps)).await?;
     let operation = TaskOperation::Index(IndexOperation::SwapIndexes { swaps });
@@ -182,11 +183,11 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
     submit_request(api, request, task, None, details).await
 }
 
-/// Fails if a hiding action names an index whose replacement cannot evaluate its filter.
+/// Fails if the replacement of an index can evaluate less of a hiding action.
 fn check_swapped_settings(version: &Version, swaps: &[IndexSwap]) -> ApiResult<()> {
     let pairs = swaps.iter().map(|swap| &swap.indexes);
     pairs.flat_map(|(left, right)| [(left, right), (right, left)]).try_for_each(|(uid, other)| {
         let Ok(other) = version.get_index(other) else { return Ok(()) };
-        version.check_hiding_settings((uid, other.settings()), false, ErrorCode::InvalidSwapIndexes)
+        version.check_hiding_settings((uid, other.settings()), ErrorCode::InvalidSwapIndexes)
     })
 }

@@ -39,8 +39,9 @@ pub(super) struct RuleObject {
 }
 
 fn render_rule(uid: &str, rule: &SearchRule) -> RuleObject {
-    let SearchRule { description, last_updated_at, precedence, active, conditions, actions } =
-        rule.clone();
+    let SearchRule {
+        description, last_updated_at, precedence, active, conditions, actions, ..
+    } = rule.clone();
     let (uid, last_updated_at) = (uid.to_owned(), format_timestamp(last_updated_at));
     RuleObject { uid, description, last_updated_at, precedence, active, conditions, actions }
 }
@@ -125,10 +126,20 @@ pub(super) async fn update_rule(api: &Api, request: &mut Request, _: &Access) ->
         return Err(api_error!(BadRequest, "Invalid body: expected an object."));
     };
     let details = json!({"rule": {"uid": uid}, "updatedRules": null});
-    let patch = RulePatch::from_json(&uid, members)?;
+    let mut patch = RulePatch::from_json(&uid, members)?;
     let lookup = MetadataLookup::for_all_indexes(api, request);
-    let validation_error =
-        lookup.find_validation_error(|version| version.check_rule_patch(&uid, &patch)).await?;
+    let validation_error = if patch.may_hide_by_filter() {
+        // An unfinished change of settings can also take an attribute away.
+        let acknowledged = lookup.find_acknowledged_version().await?;
+        let error = acknowledged.as_ref().and_then(|it| it.check_rule_patch(&uid, &patch).err());
+        if api.node.read_state(|state| state.cluster_version()) >= 5 {
+            let finished = lookup.fetch_finished_version().await?;
+            acknowledged.unwrap_or(finished).record_ranges(&uid, &mut patch);
+        }
+        error
+    } else {
+        lookup.find_validation_error(|version| version.check_rule_patch(&uid, &patch)).await?
+    };
     let task = TaskRequest { validation_error, ..create_change_request() };
     let change = RuleChange::UpdateRule { patch: patch.into(), uid };
     submit_rule_task(api, request, task, (Some(change), details)).await

@@ -69,7 +69,7 @@ async fn submit_patch(
     access: &Access,
     mut patch: SettingsPatch,
 ) -> ApiResult {
-    let lookup = MetadataLookup::new(api, request, [&request.index_uid, RULES_INDEX_UID]);
+    let mut lookup = MetadataLookup::new(api, request, [&request.index_uid, RULES_INDEX_UID]);
     lookup.wait_for_task_state().await?;
     patch.restrict_to_version(api.node.read_state(|state| state.cluster_version()))?;
     let operation = IndexOperation::UpdateSettings {
@@ -79,6 +79,9 @@ async fn submit_patch(
     let details = patch.to_json();
     let validation_error = match patch.check_list_lengths() {
         Ok(()) => {
+            if changes_filters(&details) {
+                lookup.require_acknowledged_rules().await?;
+            }
             let index_uid = request.index_uid.as_str();
             let check = |version: &Version| check_patch(version, index_uid, (&patch, &details));
             lookup.find_validation_error(check).await?
@@ -110,6 +113,11 @@ fn read_settings<T>(version: &Version, index_uid: &str, read: impl FnOnce(&Setti
     }
 }
 
+/// Whether the patch with the JSON `details` can change what filters select.
+fn changes_filters(details: &Value) -> bool {
+    ["filterableAttributes", "elementAttributes"].iter().any(|it| details.get(it).is_some())
+}
+
 /// Checks `patch` against the settings and search rules of `version`. `details` is its JSON.
 fn check_patch(
     version: &Version,
@@ -117,20 +125,14 @@ fn check_patch(
     (patch, details): (&SettingsPatch, &Value),
 ) -> ApiResult<()> {
     read_settings(version, index_uid, |settings| patch.check_synonyms(settings))?;
-    let changes_filters =
-        ["filterableAttributes", "elementAttributes"].iter().any(|it| details.get(it).is_some());
-    if !changes_filters || version.get_search_rules().is_none() {
+    if !changes_filters(details) || version.get_search_rules().is_none() {
         return Ok(());
     }
     // The task reports a patch that does not apply.
     let Ok(new) = read_settings(version, index_uid, |old| patch.apply_to(old)) else {
         return Ok(());
     };
-    version.check_hiding_settings(
-        (index_uid, &new),
-        true,
-        ErrorCode::InvalidSettingsFilterableAttributes,
-    )
+    version.check_hiding_settings((index_uid, &new), ErrorCode::InvalidSettingsFilterableAttributes)
 }
 
 /// Whether a write that precedes this request may change the settings that this node has published.

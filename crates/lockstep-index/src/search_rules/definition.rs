@@ -1,6 +1,6 @@
 //! A search rule as clients send and read it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_types::{ApiError, ErrorCode, TimestampMicros, is_valid_index_uid};
 use schemars::JsonSchema;
@@ -105,6 +105,20 @@ pub struct SearchRule {
     pub active: bool,
     pub conditions: RuleConditions,
     pub actions: RuleActions,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ranges: RangePaths,
+}
+
+/// Pairs of an index uid and a path of a hiding filter that was a range there when the rule was written.
+/// In an index without that range, the path would silently match nothing.
+pub type RangePaths = BTreeSet<(String, String)>;
+
+impl SearchRule {
+    /// Lists the paths that the hiding actions for `index_uid` read as ranges.
+    pub(super) fn list_ranges(&self, index_uid: Option<&str>) -> Vec<String> {
+        let ranges = self.ranges.iter().filter(|(uid, _)| index_uid == Some(uid));
+        ranges.map(|(_, path)| path.clone()).collect()
+    }
 }
 
 /// The members that a request replaces. `null` resets one.
@@ -120,6 +134,10 @@ pub struct RulePatch {
     /// The names of the members that the request has.
     #[schemars(skip)]
     names: Vec<String>,
+    /// Empty before cluster version 5.
+    #[schemars(skip)]
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) ranges: RangePaths,
 }
 
 pub(super) fn parse_time(text: &str) -> Result<TimestampMicros, String> {
@@ -278,9 +296,18 @@ impl RulePatch {
         Ok(patch)
     }
 
+    /// Whether the patch can add or activate a hiding action with a filter.
+    pub fn may_hide_by_filter(&self) -> bool {
+        let Some(actions) = &self.actions else {
+            return self.names.iter().any(|it| it == "active");
+        };
+        actions.scale.iter().flatten().any(|it| it.get_weight() == 0.0 && it.filter.is_some())
+    }
+
     pub(super) fn apply_to(self, old: Option<&SearchRule>, time: TimestampMicros) -> SearchRule {
         let keep = |name: &str| old.filter(|_| self.names.iter().all(|it| it != name));
         SearchRule {
+            ranges: keep("actions").map_or(self.ranges.clone(), |it| &it.ranges | &self.ranges),
             description: keep("description").map_or(self.description, |it| it.description.clone()),
             last_updated_at: time,
             precedence: keep("precedence").map_or(self.precedence, |it| it.precedence),

@@ -15,20 +15,33 @@ fn list_hiding_filters(rule: &SearchRule) -> impl Iterator<Item = (Option<&str>,
 }
 
 /// Fails if the `new` settings of an index cannot evaluate a condition of the hiding `filter` of a
-/// rule. With `old` settings, only if those could.
+/// rule. With `old` settings, only if those could. The paths in `ranges` must be ranges.
 pub fn check_hiding_filter(
-    (rule_uid, filter): (&str, &Filter),
+    (rule_uid, filter, ranges): (&str, &Filter, &[String]),
     (index_uid, old, new): (&str, Option<&Settings>, &Settings),
     code: ErrorCode,
 ) -> Result<(), ApiError> {
-    let path = ElementRules::new(new, code).find_unfilterable_path(filter, old);
+    let path = ElementRules::new(new, code).find_unfilterable_path((filter, ranges), old);
     let Some(path) = path else { return Ok(()) };
     let message = format!(
         "Search rule `{rule_uid}` hides documents of index `{index_uid}` by a condition on \
          `{path:.200}`, which must be filterable there. Keep the attribute in \
-         `filterableAttributes`, or first change or deactivate the rule."
+         `filterableAttributes` and any such range in `elementAttributes`, or first \
+         change or deactivate the rule."
     );
     Err(ApiError::new(code, message))
+}
+
+/// Fails if the hiding `filter` of a rule grows too large in an index with `settings`.
+fn check_resolved_size(
+    (rule_uid, filter): (&str, &Filter),
+    (index_uid, settings): (&str, &Settings),
+    code: ErrorCode,
+) -> Result<(), ApiError> {
+    let rules = ElementRules::new(settings, code);
+    let resolved = rules.remove_unfilterable(filter).map(|it| rules.resolve_action(None, &it));
+    let Some(Err(ApiError { message, .. })) = resolved else { return Ok(()) };
+    Err(ApiError::new(code, format!("Search rule `{rule_uid}` in index `{index_uid}`: {message}")))
 }
 
 impl Version {
@@ -50,28 +63,50 @@ impl Version {
         Err(ApiError::new(ErrorCode::FeatureNotSupported, message))
     }
 
-    /// Fails if the patched rule `uid` has an action that the index which it names cannot apply.
-    pub fn check_rule_patch(&self, uid: &str, patch: &RulePatch) -> Result<(), ApiError> {
+    fn apply_rule_patch(&self, uid: &str, patch: &RulePatch) -> SearchRule {
         let old = self.get_search_rules().and_then(|set| set.rules.get(uid));
-        let rule = patch.clone().apply_to(old.map(|it| &**it), 0);
+        patch.clone().apply_to(old.map(|it| &**it), 0)
+    }
+
+    /// Fails if the patched rule `uid` has an action that an index cannot apply, and must.
+    pub fn check_rule_patch(&self, uid: &str, patch: &RulePatch) -> Result<(), ApiError> {
+        let (rule, code) =
+            (self.apply_rule_patch(uid, patch), ErrorCode::InvalidDynamicSearchRuleActions);
         self.check_ordering_actions(uid, &rule)?;
-        list_hiding_filters(&rule).try_for_each(|(index_uid, filter)| {
-            let Some((index_uid, index)) =
-                index_uid.and_then(|it| Some((it, self.indexes.get(it)?)))
-            else {
-                return Ok(());
+        for (target, filter) in list_hiding_filters(&rule) {
+            for (index_uid, index) in &self.indexes {
+                let settings = index.settings();
+                if target == Some(index_uid) {
+                    let action = (uid, &filter, &rule.list_ranges(target)[..]);
+                    check_hiding_filter(action, (index_uid, None, settings), code)?;
+                }
+                if target.is_none_or(|it| it == index_uid) {
+                    check_resolved_size((uid, &filter), (index_uid, settings), code)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to `patch` the ranges that the hiding actions of the rule `uid` read in the indexes that they
+    /// name. It needs cluster version 5.
+    pub fn record_ranges(&self, uid: &str, patch: &mut RulePatch) {
+        for (target, filter) in list_hiding_filters(&self.apply_rule_patch(uid, patch)) {
+            let Some((uid, index)) = target.and_then(|it| self.indexes.get_key_value(it)) else {
+                continue;
             };
-            let code = ErrorCode::InvalidDynamicSearchRuleActions;
-            check_hiding_filter((uid, &filter), (index_uid, None, index.settings()), code)
-        })
+            let _ = filter.visit_paths(|path, _| {
+                let bounds = index.settings().find_range_bounds(path);
+                patch.ranges.extend(bounds.map(|_| (uid.clone(), path.to_owned())));
+                Ok(())
+            });
+        }
     }
 
     /// Fails if the index `index_uid` could evaluate less of a hiding action under the `new` settings.
-    /// Only the actions that name that index count, unless `includes_unnamed`.
     pub fn check_hiding_settings(
         &self,
         (index_uid, new): (&str, &Settings),
-        includes_unnamed: bool,
         code: ErrorCode,
     ) -> Result<(), ApiError> {
         let Some((set, index)) = self.get_search_rules().zip(self.indexes.get(index_uid)) else {
@@ -84,9 +119,12 @@ impl Version {
             return Ok(());
         }
         for (uid, rule) in &set.rules {
-            for (target, filter) in list_hiding_filters(rule) {
-                if target.map_or(includes_unnamed, |it| it == index_uid) {
-                    check_hiding_filter((uid, &filter), (index_uid, Some(old), new), code)?;
+            let filters = list_hiding_filters(rule);
+            for (target, filter) in filters.filter(|it| it.0.is_none_or(|it| it == index_uid)) {
+                let action = (&**uid, &filter, &rule.list_ranges(target)[..]);
+                check_hiding_filter(action, (index_uid, Some(old), new), code)?;
+                if check_resolved_size((uid, &filter), (index_uid, old), code).is_ok() {
+                    check_resolved_size((uid, &filter), (index_uid, new), code)?;
                 }
             }
         }

@@ -24,6 +24,8 @@ pub struct ActiveScale {
     pub ids: Option<Arc<IdSet>>,
     pub filter: Option<Filter>,
     pub max_hits: Option<usize>,
+    /// The paths that must be ranges in the index that the action names.
+    pub ranges: Vec<String>,
 }
 
 pub struct ActiveRule {
@@ -36,7 +38,7 @@ pub struct ActiveRule {
 }
 
 impl ActiveRule {
-    fn new(uid: &str, SearchRule { conditions, actions, .. }: &SearchRule) -> Self {
+    fn new(uid: &str, rule @ SearchRule { conditions, actions, .. }: &SearchRule) -> Self {
         let activate_scale = |scale: &ScaleAction| {
             Some(ActiveScale {
                 weight: scale.get_weight(),
@@ -44,6 +46,7 @@ impl ActiveRule {
                 ids: scale.ids.as_ref().map(IdSet::new),
                 filter: scale.parse_filter().ok()?,
                 max_hits: scale.max_hits,
+                ranges: rule.list_ranges(scale.index_uid.as_deref()),
             })
         };
         let values = conditions.filter.iter().flat_map(|filter| filter.values.iter().flatten());

@@ -45,16 +45,22 @@ fn resolve_hiding(
     restrictions: &Restrictions,
 ) -> Result<(Option<Filter>, bool), ApiError> {
     let (rules, tenant) = (create_rules(settings, restrictions), restrictions.filter.as_ref());
-    let check = || check_hiding_filter((rule_uid, filter), (index_uid, None, settings), ERROR_CODE);
+    let action = (rule_uid, filter, &scale.ranges[..]);
+    let check = || check_hiding_filter(action, (index_uid, None, settings), ERROR_CODE);
     let (evaluable, is_approximate) = match scale.index_uid.as_ref().map(|_| check()) {
         None => (rules.remove_unfilterable(filter), false),
         Some(Ok(())) => (Some(filter.clone()), false),
-        Some(Err(error)) => match rules.widen_unfilterable(filter) {
+        Some(Err(error)) => match rules.widen_unfilterable(filter, &scale.ranges) {
             None if scale.ids.is_none() => return Err(error),
             widened => (widened, true),
         },
     };
-    Ok((evaluable.map(|it| rules.resolve_action(tenant, &it)).transpose()?, is_approximate))
+    let Some(filter) = evaluable else { return Ok((None, is_approximate)) };
+    match rules.resolve_action(tenant, &filter) {
+        Ok(filter) => Ok((Some(filter), is_approximate)),
+        // It has grown too large under settings or a token that the rule was not checked against.
+        Err(_) => Ok((Some(rules.resolve_widened_action(tenant, &filter)?), true)),
+    }
 }
 
 fn remove_negations<'a>(query: &'a str, index: &IndexView) -> Cow<'a, str> {

@@ -269,7 +269,7 @@ fn no_change_may_leave_a_hiding_filter_without_its_attributes() {
         (json!({"elementAttributes": null}), false),
     ] {
         let new = SettingsPatch::from_json(patch.clone()).unwrap().apply_to(old).unwrap();
-        let result = version.check_hiding_settings((INDEX_UID, &new), true, ErrorCode::BadRequest);
+        let result = version.check_hiding_settings((INDEX_UID, &new), ErrorCode::BadRequest);
         assert_eq!(result.is_ok(), is_accepted, "{patch}");
     }
     for (weight, index_uid, is_accepted) in [

@@ -607,6 +607,26 @@ fn hiding_without_a_filterable_attribute_hides_all_that_it_could_select() {
     }
 }
 
+#[test]
+fn hiding_filter_that_grows_too_large_is_refused_or_widened() {
+    let documents = json!([{"id": 0, "fits": [{"make": "Honda"}]}, {"id": 1, "brand": "b"}]);
+    let engine =
+        TestEngine::with_index(json!({"filterableAttributes": ["fits", "brand"]}), documents);
+    let filter =
+        Vec::from_iter((0..14).map(|it| format!("fits.make = m{it} OR brand IN [b, b{it}]")));
+    let rule = json!({"actions": {"scale": [{"weight": 0, "filter": filter}]}});
+    update_rule(&engine, "large", &rule);
+    let old_version = engine.get_version();
+    engine.update_settings(INDEX_UID, &json!({"elementAttributes": {"fits": {}}}));
+    let version = engine.get_version();
+    let new = (INDEX_UID, version.indexes[INDEX_UID].settings());
+    assert!(old_version.check_hiding_settings(new, ErrorCode::BadRequest).is_err());
+    let patch = RulePatch::from_json("large", rule.as_object().unwrap().clone()).unwrap();
+    assert!(version.check_rule_patch("large", &patch).is_err());
+    let response = read_with_rules(&engine, &create_search(&json!({}), None));
+    assert_eq!((get_ids(&response["hits"]), &response["degraded"]), (vec![0], &json!(true)));
+}
+
 fn create_small_engine() -> TestEngine {
     let documents = (0..6).map(|id| json!({"id": id, "name": "brake pad", "cost": id}));
     TestEngine::with_index(json!({"filterableAttributes": ["cost"]}), documents.collect())

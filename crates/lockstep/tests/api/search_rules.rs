@@ -184,3 +184,50 @@ async fn no_write_leaves_a_hiding_rule_without_its_attribute() -> Result<()> {
     assert_error(&response, 400, "invalid_dynamic_search_rule_actions");
     Ok(())
 }
+
+#[tokio::test]
+async fn hiding_rule_and_settings_are_checked_against_acknowledged_writes() -> Result<()> {
+    const SETTINGS_PATH: &str = "/indexes/parts/settings";
+    let (_cluster, client) = start_cluster(3, &[]).await?;
+    let documents = json!([{"id": 1}, {"id": 2, "recalled": true}]);
+    client.run_task(Method::POST, DOCUMENTS_PATH, &documents).await?;
+    client
+        .run_task(Method::PATCH, SETTINGS_PATH, &json!({"filterableAttributes": ["recalled"]}))
+        .await?;
+    let rule = json!({"actions": {"scale": [{"weight": 0, "filter": "recalled = true"}]}});
+    for _ in 0..20 {
+        client.run_task(Method::DELETE, RULE_PATH, &json!({})).await?;
+        let uid = client.submit_task(Method::PATCH, RULE_PATH, &rule).await?;
+        let reset = json!({"filterableAttributes": null});
+        let response = client.send_json(Method::PATCH, SETTINGS_PATH, &reset).await?;
+        assert_error(&response, 400, "invalid_settings_filterable_attributes");
+        client.wait_for_task(uid).await?;
+        assert_eq!(search_ids(&client, SEARCH_PATH).await?, [1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn index_that_is_rebuilt_without_a_range_still_hides() -> Result<()> {
+    let (_cluster, client) = start_cluster(1, &[]).await?;
+    let documents = json!([
+        {"id": 1, "fits": [{"make": "Ford", "from": 2010, "to": 2016}]},
+        {"id": 2, "fits": [{"make": "Honda", "from": 2010, "to": 2016}]},
+    ]);
+    let filter = "fits.make = Honda AND fits.year = 2015";
+    let rule =
+        json!({"actions": {"scale": [{"weight": 0, "filter": filter, "indexUid": "parts"}]}});
+    for elements in [json!({"fits": {"ranges": {"year": ["from", "to"]}}}), Value::Null] {
+        let settings = json!({"filterableAttributes": ["fits"], "elementAttributes": elements});
+        client.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+        client.run_task(Method::POST, DOCUMENTS_PATH, &documents).await?;
+        if !elements.is_null() {
+            client.run_task(Method::PATCH, RULE_PATH, &rule).await?;
+        }
+        let response = client.get_json(SEARCH_PATH).await?;
+        assert_eq!(collect_field(&response["hits"], "id"), [1]);
+        assert_eq!(response["degraded"] == true, elements.is_null());
+        client.run_task(Method::DELETE, "/indexes/parts", &json!({})).await?;
+    }
+    Ok(())
+}

@@ -11,8 +11,12 @@ use super::{ElementRules, Expression, Filter, negate_twice, require_element};
 use crate::Settings;
 use crate::filter::Condition;
 
-/// Whether `settings` allow `condition` on `path`, which may be a range.
-fn is_filterable(settings: &Settings, path: &str, condition: &Condition) -> bool {
+/// Whether `settings` allow `condition` on `path`, which may be a range, and must be one if `ranges` has it.
+fn is_filterable(
+    settings: &Settings,
+    (path, condition): (&str, &Condition),
+    ranges: &[String],
+) -> bool {
     let is_allowed = |path: &str| {
         settings.get_filterable_features(path).is_some_and(|features| {
             features.is_filterable() && condition.find_missing_feature(features.filter).is_none()
@@ -20,7 +24,7 @@ fn is_filterable(settings: &Settings, path: &str, condition: &Condition) -> bool
     };
     match settings.find_range_bounds(path) {
         Some(bounds) => bounds.iter().all(|bound| is_allowed(bound)),
-        None => is_allowed(path),
+        None => is_allowed(path) && ranges.iter().all(|range| range != path),
     }
 }
 
@@ -73,14 +77,18 @@ fn replace_array_conditions(
 
 impl ElementRules<'_> {
     /// Returns the path of a condition of `filter` that the settings cannot evaluate. With `old`
-    /// settings, it is one that those could.
-    pub fn find_unfilterable_path(self, filter: &Filter, old: Option<&Settings>) -> Option<String> {
+    /// settings, it is one that those could. The paths in `ranges` must be ranges.
+    pub fn find_unfilterable_path(
+        self,
+        (filter, ranges): (&Filter, &[String]),
+        old: Option<&Settings>,
+    ) -> Option<String> {
         let mut found = None;
         let _ = filter.0.visit_conditions(&mut |path, condition| {
             let is_range = |settings: &Settings| settings.find_range_bounds(path).is_some();
-            let is_lost = !is_filterable(self.settings, path, condition)
+            let is_lost = !is_filterable(self.settings, (path, condition), ranges)
                 || old.is_some_and(is_range) && !is_range(self.settings);
-            if is_lost && old.is_none_or(|old| is_filterable(old, path, condition)) {
+            if is_lost && old.is_none_or(|old| is_filterable(old, (path, condition), ranges)) {
                 found.get_or_insert_with(|| path.to_owned());
             }
             Ok(())
@@ -91,23 +99,45 @@ impl ElementRules<'_> {
     /// Returns the filter of the documents that `filter` matches whatever its conditions on attributes
     /// that are not filterable give, or `None` if there can be no such document.
     pub fn remove_unfilterable(self, filter: &Filter) -> Option<Filter> {
-        self.replace_unfilterable(filter, false)
+        self.replace_unfilterable((filter, &[]), false)
     }
 
     /// Returns the filter of the documents that `filter` can match, depending on its conditions on
     /// attributes that are not filterable, or `None` if that can be any document.
-    pub fn widen_unfilterable(self, filter: &Filter) -> Option<Filter> {
-        self.replace_unfilterable(filter, true)
+    pub fn widen_unfilterable(self, filter: &Filter, ranges: &[String]) -> Option<Filter> {
+        self.replace_unfilterable((filter, ranges), true)
     }
 
-    fn replace_unfilterable(self, filter: &Filter, is_widened: bool) -> Option<Filter> {
+    fn replace_unfilterable(
+        self,
+        (filter, ranges): (&Filter, &[String]),
+        is_widened: bool,
+    ) -> Option<Filter> {
         let keep_filterable = |expression: &Arc<Expression>| match &**expression {
             Expression::Condition { path, condition } => {
-                is_filterable(self.settings, path, condition).then(|| expression.clone())
+                is_filterable(self.settings, (path, condition), ranges).then(|| expression.clone())
             }
             _ => Some(expression.clone()),
         };
         replace_conditions(&filter.0, is_widened, &keep_filterable).map(Filter)
+    }
+
+    /// Like [`Self::resolve_action`], but different elements may satisfy the operands of each `AND`
+    /// outside a negation. The result can match more documents, and does not grow by distribution.
+    pub fn resolve_widened_action(
+        self,
+        tenant: Option<&Filter>,
+        filter: &Filter,
+    ) -> Result<Filter, ApiError> {
+        let (operands, join): (_, fn(_) -> Expression) = match &*filter.0 {
+            Expression::And(operands) => (operands, Expression::And),
+            Expression::Or(operands) => (operands, Expression::Or),
+            _ => return self.resolve_action(tenant, filter),
+        };
+        let resolve_operand =
+            |it: &Arc<Expression>| Ok(self.resolve_widened_action(tenant, &Filter(it.clone()))?.0);
+        let operands = operands.iter().map(resolve_operand).collect::<Result<_, ApiError>>()?;
+        Ok(Filter(join(operands).into()))
     }
 
     /// Resolves the filter of an action for a search with the `tenant`'s filter. The result reads no
