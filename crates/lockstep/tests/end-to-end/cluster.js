@@ -93,7 +93,6 @@ export class Cluster {
       .replace(/node(\d)\.example\.com:7700/g, (_, number) => this.nodes[number - 1].address)
       .replace(/default-server .*/g, `$& ${serverOptions}`);
     writeFileSync(join(this.directory, "haproxy.cfg"), configuration);
-    // The path names the local sockets of HAProxy, so it must be unique.
     this.spawnProcess("haproxy", ["-f", join(this.directory, "haproxy.cfg")], this.directory);
     await this.waitUntilFresh();
   }

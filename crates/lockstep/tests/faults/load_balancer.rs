@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lockstep_verify::{
-    Client, Cluster, Method, Response, WorkloadOptions, reserve_address, wait_until,
+    Client, Cluster, DEFAULT_TIMEOUT, Method, Response, WorkloadOptions, reserve_address,
+    wait_until,
 };
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
+use tokio::sync::mpsc;
 
 use crate::abandoned_writes::pause_follower_and_leader;
 use crate::create_options;
@@ -63,7 +66,7 @@ async fn search_until(client: &Client, is_finished: impl Fn(&Value) -> bool) -> 
         anyhow::Ok(())
     };
     let searches = futures::future::try_join_all((0..8).map(search_repeatedly));
-    tokio::time::timeout(lockstep_verify::DEFAULT_TIMEOUT, searches).await??;
+    tokio::time::timeout(DEFAULT_TIMEOUT, searches).await??;
     Ok(())
 }
 
@@ -221,6 +224,113 @@ async fn a_compressed_search_waits_beyond_the_timeout_of_short_reads() -> Result
         .body(encoder.finish()?);
     let response = Response::receive(request).await?;
     assert_eq!((response.status, response.get_error_code()), (503, "min_task_not_applied"));
+    Ok(())
+}
+
+/// Reads from `stream` until `bytes` ends with `suffix`.
+async fn read_until(stream: &mut TcpStream, bytes: &mut Vec<u8>, suffix: &[u8]) -> Result<()> {
+    while !bytes.ends_with(suffix) {
+        ensure!(stream.read_buf(bytes).await? > 0, "closed after {}", bytes.escape_ascii());
+    }
+    Ok(())
+}
+
+/// Passes health checks. Sends the connection of every other request once its head has arrived.
+async fn start_manual_node() -> Result<(String, mpsc::UnboundedReceiver<TcpStream>)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let (sender, receiver) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let sender = sender.clone();
+            tokio::spawn(async move {
+                let mut head = Vec::new();
+                while !head.ends_with(b"\r\n\r\n") {
+                    head.push(stream.read_u8().await?);
+                }
+                if head.starts_with(b"GET /health") {
+                    return send_response(&mut stream, 200).await;
+                }
+                Ok(sender.send(stream)?)
+            });
+        }
+    });
+    Ok((url, receiver))
+}
+
+async fn send_response(stream: &mut TcpStream, status: u16) -> Result<()> {
+    let headers = "content-length: 2\r\nconnection: close";
+    Ok(stream.write_all(format!("HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{{}}").as_bytes()).await?)
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_compressed_search_that_waits_6_seconds_makes_one_attempt() -> Result<()> {
+    let ((url, mut requests), directory) = (start_manual_node().await?, tempfile::tempdir()?);
+    let (_haproxy, proxy) =
+        start_haproxy_for_urls(std::iter::repeat_n(url, 5), directory.path()).await?;
+    let request = proxy.build_request(Method::POST, "/indexes/parts/search");
+    let response = Response::receive(request.header("Content-Encoding", "gzip").body("{}"));
+    let attempt_count = AtomicUsize::new(0);
+    let answer_attempts = async {
+        while let Some(mut stream) = requests.recv().await {
+            attempt_count.fetch_add(1, Ordering::Relaxed);
+            read_until(&mut stream, &mut Vec::new(), b"{}").await?;
+            tokio::time::sleep(Duration::from_secs(6)).await;
+            send_response(&mut stream, 412).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        response = response => assert_eq!(response?.status, 503),
+        result = answer_attempts => panic!("the node has stopped: {result:?}"),
+    }
+    assert_eq!(attempt_count.into_inner() + requests.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_reload_and_a_soft_stop_let_open_writes_finish() -> Result<()> {
+    for is_reload in [true, false] {
+        let ((url, mut requests), directory) = (start_manual_node().await?, tempfile::tempdir()?);
+        let (mut haproxy, proxy) =
+            start_haproxy_for_urls(std::iter::repeat_n(url, 5), directory.path()).await?;
+        let address = proxy.url.trim_start_matches("http://");
+        let head = format!("PUT {DOCUMENTS_PATH} HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n");
+        // The node has the first write. The second one lacks its body.
+        let mut clients = [TcpStream::connect(address).await?, TcpStream::connect(address).await?];
+        clients[0].write_all(format!("{head}\r\n[]").as_bytes()).await?;
+        let first_request = requests.recv().await.context("the node has stopped")?;
+        clients[1].write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).await?;
+        read_until(&mut clients[1], &mut Vec::new(), b"100 Continue\r\n\r\n").await?;
+
+        let mut command = Command::new(if is_reload { "haproxy" } else { "sh" });
+        let pid = haproxy.id().context("HAProxy has ended")?.to_string();
+        match is_reload {
+            true => command.arg("-f").arg(directory.path().join("haproxy.cfg")).args(["-sf", &pid]),
+            false => command.args(["-c", &format!("kill -USR1 {pid}")]),
+        };
+        let _successor = command.kill_on_drop(true).spawn()?;
+        wait_until("the old HAProxy stops", async || {
+            let log = std::fs::read_to_string(directory.path().join("haproxy.log"))?;
+            ensure!(log.contains("Proxy lockstep stopped"), "{log}");
+            Ok(())
+        })
+        .await?;
+
+        clients[1].write_all(b"[]").await?;
+        let second_request = tokio::time::timeout(DEFAULT_TIMEOUT, requests.recv()).await?;
+        let requests = [first_request, second_request.context("the node has stopped")?];
+        for (mut client, mut request) in clients.into_iter().zip(requests) {
+            read_until(&mut request, &mut Vec::new(), b"[]").await?;
+            send_response(&mut request, 202).await?;
+            let mut response = Vec::new();
+            read_until(&mut client, &mut response, b"}").await?;
+            assert!(response.starts_with(b"HTTP/1.1 202"), "{}", response.escape_ascii());
+        }
+        assert!(haproxy.wait().await?.success());
+    }
     Ok(())
 }
 
