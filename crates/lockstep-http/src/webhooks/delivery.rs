@@ -74,6 +74,17 @@ fn encode_tasks(tasks: &mut Vec<Task>, max_bytes: usize) -> Bytes {
     body.into()
 }
 
+/// Removes the `details`, or else half of the error message. Returns false if neither is left.
+fn shrink_task(task: &mut Task) -> bool {
+    if task.details_json.take().is_some() {
+        return true;
+    }
+    let error = task.error.as_mut().filter(|error| !error.message.is_empty());
+    let Some(message) = error.map(|error| &mut error.message) else { return false };
+    message.truncate(message.floor_char_boundary(message.len() / 2));
+    true
+}
+
 /// Omits the URL, which can hold a secret.
 fn describe_error(error: reqwest::Error) -> String {
     let error = error.without_url();
@@ -91,7 +102,7 @@ pub(super) struct Delivery {
 
 impl Delivery {
     /// Sends the first of `tasks`, which begin at or after `first_uid`, and returns the next uid. After
-    /// a 413 it sends half as much, and at last one task without its `details`.
+    /// a 413 it sends half as much, and at last one task that `shrink_task` has reduced.
     async fn post_tasks(
         &self,
         mut tasks: Vec<Task>,
@@ -104,8 +115,7 @@ impl Delivery {
             max_bytes = body.len() / 2;
             match self.post_body(body, next_uid - first_uid - tasks.len() as u64).await? {
                 status if status.is_success() => return Ok(next_uid),
-                StatusCode::PAYLOAD_TOO_LARGE
-                    if tasks.len() > 1 || tasks[0].details_json.take().is_some() => {}
+                StatusCode::PAYLOAD_TOO_LARGE if tasks.len() > 1 || shrink_task(&mut tasks[0]) => {}
                 status => return Err(format!("the receiver answered {status}")),
             }
         }

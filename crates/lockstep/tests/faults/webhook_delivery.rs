@@ -100,6 +100,23 @@ async fn receiver_with_a_small_body_limit_gets_every_task() -> Result<()> {
 }
 
 #[tokio::test]
+async fn receiver_with_a_small_body_limit_gets_a_task_with_a_long_error() -> Result<()> {
+    let (mut cluster, receiver) = start_with_failing_receiver(&[]).await?;
+    receiver.max_body_bytes.get_or_init(|| 1500);
+    receiver.set_response(204, "");
+    add_parts(&cluster, 0, 0..1).await?;
+    let deletion = json!({"filter": format!("{} = 1", "ü".repeat(5000))});
+    let path = "/indexes/catalog/documents/delete";
+    let task = cluster.get_client(0).send_json(Method::POST, path, &deletion).await?;
+    let uid = task.into_success()?["taskUid"].as_u64().unwrap();
+    let error = &receiver.wait_for_task(uid, 204).await?.tasks[0]["error"];
+    assert_eq!(error["code"], "invalid_document_filter");
+    assert!(error["message"].as_str().unwrap().contains("üü"), "{error}");
+    receiver.wait_for_task(add_parts(&cluster, 0, 1..2).await?, 204).await?;
+    cluster.verify_convergence().await
+}
+
+#[tokio::test]
 async fn restored_copy_sends_only_its_own_tasks() -> Result<()> {
     let mut cluster =
         Cluster::start(create_options().with_node_count(1).with_arguments(&[ALLOW_LOOPBACK]))
