@@ -53,6 +53,34 @@ reloads the whole table, because the stream does not name its keys.
 | Nowhere: compare catalog `xmin` with the slot's `catalog_xmin` | Misses a dropped partition, which leaves no row |
 | `customMetadata` of each task (chosen) | Also reveals a deleted index and other writers. A pruned history costs one needless reload |
 
+## Checkpoints
+
+The hash says which table the index was loaded from, but not that it has every change. The rule is now:
+the follower continues only if it can show that this index has every change up to the slot's position.
+
+| Evidence | Result |
+| --- | --- |
+| An LSN in each write's metadata | Other tables advance the slot without a write, so some task must record that. Says nothing about which index has the name |
+| `indexSwap` and `indexUpdate` tasks | A key for one index does not see a swap, or a rename to its name |
+| The index's `createdAt` | Needs another action in the key, and misses an earlier state of the same index |
+| A message in the WAL | The slot never catches up with its own messages, and a standby cannot write one |
+| An LSN in the metadata, and version floors in the index (chosen) | Floors move with the documents through swaps, renames and restores |
+
+A checkpoint raises the floor of one of two unused ids, and then tests both. With one id, a swap just
+before the first task would mark the wrong index as complete.
+
+The first test was a deletion below the floor, but a deletion of an absent document is never counted as
+outdated, nor is a row with `skipCreation`. A plain row is, but would become a document in the wrong
+index. An update through an array is skipped below a floor and fails otherwise, so it changes nothing.
+
+Floors cannot show a write that a recovery has lost since the last checkpoint. After a gap in the task
+uids, the follower therefore checks that its previous task exists, and otherwise exits, which repeats
+the changes since that checkpoint.
+
+Cost: two tasks every 10 s while the database writes WAL (after a burst of 32 at idle moments), a slot
+that is up to 10 s behind, two floors for each reload, and one read of a task for each write that follows
+another client's. `restore-index --skip-task` repeats the checkpoints too, so the skipped task stays out.
+
 ## Confirming
 
 psycopg2 confirms the server's position by itself when a keepalive arrives. `wal_sender_timeout = 0`

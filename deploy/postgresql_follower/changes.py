@@ -15,8 +15,8 @@ XLOG_DATA_HEADER_BYTES = 25
 
 @dataclass
 class Changes:
-    # The old and new keys of the changed rows, as text.
-    keys: set[str | None] = field(default_factory=set)
+    # The old and new keys of the changed rows, as text in the database's encoding.
+    keys: set[bytes | None] = field(default_factory=set)
     xids: set[int] = field(default_factory=set)
     has_unknown_key: bool = False
 
@@ -25,19 +25,19 @@ def read_integer(stream: io.BytesIO, byte_count: int) -> int:
     return int.from_bytes(stream.read(byte_count), "big")
 
 
-def read_string(stream: io.BytesIO) -> str:
-    return b"".join(iter(lambda: stream.read(1), b"\0")).decode()
+def read_string(stream: io.BytesIO) -> bytes:
+    return b"".join(iter(lambda: stream.read(1), b"\0"))
 
 
 class ChangeReader:
-    def __init__(self, connection: ReplicationConnection, key_column: str) -> None:
+    def __init__(self, connection: ReplicationConnection, key_column: bytes, lsn: int) -> None:
         self.connection, self.key_column = connection, key_column
         # The key's column index for each relation OID, or None if its messages can lack the key.
         self.key_indexes: dict[int, int | None] = {}
         # The xid of the transaction that is being read.
         self.xid: int | None = None
         # Every transaction that committed before this LSN has been read.
-        self.lsn = 0
+        self.lsn = lsn
 
     def read_relation(self, stream: io.BytesIO) -> None:
         oid, _schema, _name = read_integer(stream, 4), read_string(stream), read_string(stream)
@@ -65,7 +65,7 @@ class ChangeReader:
                 if index != key_index or value_kind == b"u":
                     continue
                 if value is not None or tuple_kind == b"N":
-                    changes.keys.add(None if value is None else value.decode())
+                    changes.keys.add(value)
 
     def read_message(self, message: bytes, changes: Changes) -> None:
         if message.startswith(b"k"):

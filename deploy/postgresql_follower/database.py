@@ -13,6 +13,7 @@ from psycopg2.extensions import parse_dsn
 from . import FollowerError, iterate_attempts
 
 MAX_BUFFER_BYTES = 64 << 20
+SLOT_NAME_PATTERN = re.compile("[a-z0-9_]{1,63}")
 BACKSLASH = ord("\\")
 COPY_ESCAPE_PATTERN = re.compile(rb"\\(.)")
 COPY_ESCAPES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v"}
@@ -58,6 +59,8 @@ def parse_copy(file: IO[bytes]) -> Iterator[list[bytes | None]]:
 
 class Database:
     def __init__(self, dsn: str, slot: str) -> None:
+        if not SLOT_NAME_PATTERN.fullmatch(slot):
+            raise FollowerError(f"--slot is {slot!r}, expected {SLOT_NAME_PATTERN.pattern}")
         self.slot = slot
         self.parameters = {**CONNECTION_DEFAULTS, **parse_dsn(dsn), "client_encoding": "UTF8"}
         connection = psycopg2.connect(**self.parameters)
@@ -75,6 +78,18 @@ class Database:
         self.cursor.execute(query, parameters or None)
         row = self.cursor.fetchone()
         return row[0] if row else None
+
+    def encode_text(self, text: str) -> bytes:
+        return bytes(self.fetch_value("SELECT convert_to(%s, getdatabaseencoding())", text))
+
+    def check_free_slots(self) -> None:
+        """The slot is created as a copy of a temporary one, so both exist for a moment."""
+        required_count = self.fetch_value("SELECT count(*) + 2 FROM pg_replication_slots")
+        if int(self.fetch_value("SHOW max_replication_slots")) < required_count:
+            raise FollowerError(
+                "the first load needs two free replication slots. Drop unused ones, or restart "
+                f"PostgreSQL after: ALTER SYSTEM SET max_replication_slots = {required_count};"
+            )
 
     def check_connection(self) -> None:
         """Fails once the server shuts down. It waits for the slot meanwhile, so the process must end."""

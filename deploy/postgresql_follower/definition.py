@@ -57,6 +57,7 @@ SELECT json_build_object(
     'name', quote_ident(pubname), 'is_complete', pubinsert AND pubupdate AND pubdelete,
     'xmin', xmin::text, 'members', ARRAY(SELECT xmin::text FROM members ORDER BY oid),
     'schemas', ARRAY(SELECT oid FROM schemas ORDER BY oid)) FROM publication),
+  'database', (SELECT oid FROM pg_database WHERE datname = current_database()),
   'table_count', (SELECT count(*) FROM tables),
   'table', (SELECT json_build_object(
     'name', oid::regclass::text, 'is_partitioned', relkind = 'p', 'row_filter', rowfilter) FROM root),
@@ -64,6 +65,12 @@ SELECT json_build_object(
   'key_type', (SELECT format_type(oid, -1) FROM key_types WHERE typbasetype = 0),
   'relations', (SELECT json_agg(json_build_object(
     'name', oid::regclass::text, 'file', relfilenode, 'link', link,
+    -- A schema decides what is published, and the stream can hide a partition's replica identity.
+    'xmins', CASE WHEN relispartition OR EXISTS (SELECT FROM schemas) THEN ARRAY(
+      SELECT c.xmin::text FROM pg_class c
+      WHERE c.oid = ANY(relations.oid || ARRAY(SELECT pg_partition_ancestors(relations.oid)::oid)) UNION
+      SELECT i.xmin::text FROM pg_index i
+      WHERE indrelid = relations.oid AND (indisprimary OR indisreplident) ORDER BY 1) END,
     'is_logged', relkind = 'p' OR relkind = 'r' AND relpersistence = 'p') ORDER BY oid)
     FROM relations JOIN pg_class USING (oid)),
   'labels', ARRAY(SELECT enumlabel FROM types t, pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
@@ -76,7 +83,14 @@ SELECT json_build_object(
     'application_name', current_setting('application_name'),
     -- Without any replica identity, PostgreSQL refuses updates and deletions.
     'keyless_relations', ARRAY(
-      SELECT c.oid::regclass::text FROM relations JOIN pg_class c USING (oid), pg_index, arguments
+      SELECT json_build_object(
+        'name', c.oid::regclass::text, 'key', quote_ident(key_column),
+        'index', quote_ident(left(relname, 20) || '_identity_' || indexrelid),
+        'columns', (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
+          WHERE attrelid = c.oid AND attnum = ANY(indkey[0:indnkeyatts - 1])),
+        'allows_full', NOT EXISTS (SELECT FROM members WHERE prattrs IS NOT NULL)
+          AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''))
+      FROM relations JOIN pg_class c USING (oid), pg_index, arguments
       WHERE indrelid = c.oid
         AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)
         AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = key_column
@@ -92,6 +106,18 @@ class Definition:
     key_type: str
     column_names: list[str]
     fingerprint: str
+
+
+def build_identity_sql(relation: Any) -> str:
+    """PostgreSQL refuses updates unless the identity is published and covers the row filter."""
+    name, key, index = relation["name"], relation["key"], relation["index"]
+    if relation["allows_full"]:
+        return f"ALTER TABLE {name} REPLICA IDENTITY FULL;"
+    return (
+        f"ALTER TABLE {name} ALTER {key} SET NOT NULL; "
+        f"CREATE UNIQUE INDEX {index} ON {name} ({key}, {relation['columns']}); "
+        f"ALTER TABLE {name} REPLICA IDENTITY USING INDEX {index};"
+    )
 
 
 def find_problem(catalog: Any, publication: str, key_column: str) -> str | None:
@@ -110,8 +136,8 @@ def find_problem(catalog: Any, publication: str, key_column: str) -> str | None:
         return f"table {table} is not readable. Run: GRANT SELECT ON {table} TO {access['role']};"
     if access["has_row_security"]:
         return f"table {table} has row-level security, which the stream ignores. Run: ALTER ROLE {access['role']} BYPASSRLS;"
-    for name in access["keyless_relations"]:
-        return f"the replica identity of {name} lacks the column {key_column}. Run: ALTER TABLE {name} REPLICA IDENTITY FULL;"
+    for relation in access["keyless_relations"]:
+        return f"the replica identity of {relation['name']} lacks the column {key_column}. Run: {build_identity_sql(relation)}"
     for name in (it["name"] for it in catalog["relations"] if not it["is_logged"]):
         return f"partition {name} writes no WAL. Detach it or, if it is unlogged, run: ALTER TABLE {name} SET LOGGED;"
     # A commit would wait for the follower, which waits until the commit is visible.

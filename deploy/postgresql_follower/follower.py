@@ -5,8 +5,8 @@ version above all earlier ones. So a document is always a committed row and neve
 transaction that PostgreSQL sends again changes nothing.
 
 A reload treats every key as changed, and then deletes the documents that it has not written. It
-follows each change of the table's definition. Every write records in its task the definition that
-the index is complete for, so a restarted process knows whether a reload is due.
+follows each change of the table's definition. The slot advances only to a checkpoint, which shows
+that the index has every earlier change under one definition. Without that evidence, it is reloaded.
 """
 
 import contextlib
@@ -18,6 +18,7 @@ import psycopg2
 
 from . import FollowerError, log_message
 from .changes import MAX_BATCH_KEY_COUNT, ChangeReader
+from .checkpoint import CheckpointSchedule
 from .index import Index
 from .replication import MissingPublicationError, ReplicationConnection
 from .table import Table
@@ -29,19 +30,24 @@ RELOAD_BATCH_BYTES = 16 << 20
 
 @dataclass
 class Reload:
-    keys: Iterator[str | None]
-    # The table's generation, the stream's LSN and the index's version when `keys` were read.
+    keys: Iterator[bytes | None]
+    # The table's generation and the index's version when `keys` were read.
     generation: int
-    lsn: int
     version: int
     batch_key_count: int = INITIAL_RELOAD_KEY_COUNT
 
 
 class Follower:
-    def __init__(self, table: Table, index: Index, connection: ReplicationConnection) -> None:
+    def __init__(
+        self, table: Table, index: Index, connection: ReplicationConnection, slot: str, lsn: int
+    ) -> None:
+        """Starts to stream `slot`, whose confirmed position is `lsn`."""
         self.table, self.index, self.connection = table, index, connection
         self.history_id = connection.fetch_history_id()
-        self.reader = ChangeReader(connection, table.key_column)
+        connection.start_streaming(slot, table.database.encode_text(table.publication), lsn)
+        index.set_version_attribute()
+        self.reader = ChangeReader(connection, table.database.encode_text(table.key_column), lsn)
+        self.schedule = CheckpointSchedule()
         self.loaded_generation: int | None = None
         self.reload: Reload | None = None
 
@@ -60,16 +66,26 @@ class Follower:
 
     def start_reload(self) -> None:
         log_message(f"loading the index {self.index.uid}")
+        self.index.start_load()
         version, keys = self.index.get_version(), self.table.read_keys()
-        self.reload = Reload(keys, self.table.generation, self.reader.lsn, version)
+        self.reload = Reload(keys, self.table.generation, version)
 
     def finish_reload(self, reload: Reload) -> None:
         self.loaded_generation, self.reload = reload.generation, None
-        self.index.delete_older_documents(reload.version - 1, self.get_loaded_fingerprint())
-        self.connection.confirm_lsn(reload.lsn)
-        log_message(f"loaded the index {self.index.uid}")
+        self.index.delete_older_documents(reload.version - 1)
+        if self.write_checkpoint():
+            log_message(f"loaded the index {self.index.uid}")
 
-    def copy_rows(self, keys: set[str | None], xids: set[int]) -> int:
+    def write_checkpoint(self) -> bool:
+        """Advances the slot and returns True, unless the index lacks earlier writes."""
+        is_complete = self.index.write_checkpoint(self.get_loaded_fingerprint(), self.reader.lsn)
+        if is_complete:
+            self.connection.confirm_lsn(self.reader.lsn)
+        else:
+            self.request_reload(f"the index {self.index.uid} was replaced or restored")
+        return is_complete
+
+    def copy_rows(self, keys: set[bytes | None], xids: set[int]) -> int:
         """Writes the current rows of `keys`, and returns their size in bytes."""
         version = self.index.get_version()
         rows = self.table.read_rows(keys, xids)
@@ -101,16 +117,18 @@ class Follower:
             self.finish_reload(reload)
         elif not self.is_loaded():
             self.start_reload()
-        if self.is_loaded():
-            self.connection.confirm_lsn(self.reader.lsn)
+        elif self.reader.lsn > self.index.checkpoint.lsn and self.schedule.take_token(
+            is_stream_idle=not changes.xids
+        ):
+            self.write_checkpoint()
 
 
 def create_slot(table: Table, index: Index) -> None:
     """Loads the index on a temporary slot, so that the slot exists only once that has succeeded."""
     with contextlib.closing(ReplicationConnection(table.database.parameters)) as connection:
-        follower = Follower(table, index, connection)
-        temporary_slot = connection.create_temporary_slot()
-        connection.start_streaming(temporary_slot, table.publication, 0)
+        table.database.check_free_slots()
+        temporary_slot, lsn = connection.create_temporary_slot()
+        follower = Follower(table, index, connection, temporary_slot, lsn)
         table.database.wait_for_running_transactions()
         while follower.loaded_generation is None:
             follower.apply_batch()
@@ -123,10 +141,11 @@ def follow_table(table: Table, index: Index) -> None:
         create_slot(table, index)
     try:
         with contextlib.closing(ReplicationConnection(database.parameters)) as connection:
-            follower = Follower(table, index, connection)
-            if index.fetch_fingerprint() == follower.build_fingerprint():
+            follower = Follower(table, index, connection, database.slot, lsn)
+            if index.resume_checkpoint(follower.build_fingerprint(), lsn):
                 follower.loaded_generation = table.generation
-            connection.start_streaming(database.slot, table.publication, lsn)
+            else:
+                follower.request_reload("no checkpoint of the index covers the slot and the table")
             while True:
                 follower.apply_batch()
     except MissingPublicationError as error:

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from urllib.parse import quote, urlencode
 
 from . import FollowerError, log_message
+from .checkpoint import Checkpoint
 from .client import Client, RefusedError
 
 # No column can have the name of a system column.
@@ -21,11 +22,12 @@ MAX_REQUEST_BYTES = 8 << 20
 MAX_ID_BYTES = 511
 INVALID_ID_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f#?%]|(^|[/\\])\.\.?($|[/\\])")
 PLAIN_ID_PATTERN = re.compile(rb'(-?\d{1,510})|"([\w-]{1,511})"')
-METADATA_PATTERN = re.compile(r"follow-postgresql (\d+) (\w*)")
-WRITE_TASK_TYPES = "documentAdditionOrUpdate,documentDeletion,indexDeletion,indexSwap"
+METADATA_PATTERN = re.compile(r"follow-postgresql (\d+) (\w*) (\w+) (\d+) (\d+)")
+WRITE_TASK_TYPES = "documentAdditionOrUpdate,documentDeletion,indexDeletion"
 ROW_ERROR_CODES = {
     "document_fields_limit_reached",
     "invalid_document_id",
+    "invalid_price_row",
     "malformed_payload",
     "payload_too_large",
 }
@@ -46,35 +48,93 @@ class Index:
     def __init__(self, client: Client, uid: str, key_column: str) -> None:
         self.client, self.uid, self.key_column = client, uid, key_column
         self.path = f"/indexes/{quote(uid, safe='')}"
+        self.checkpoint = Checkpoint(uuid.uuid4().hex)
+        self.last_task_uid = 0
+        # False while the next checkpoint would notice the loss of the last task.
+        self.has_unchecked_task = False
+
+    def set_version_attribute(self) -> None:
+        """Precedes every write. It clears the floors of another attribute, so refusals come first."""
         body = json.dumps(VERSION_ATTRIBUTE).encode()
-        task = client.run_task("PUT", f"{self.path}/settings/version-attribute", body)
-        self.last_task_uid: int = task["uid"]
+        task = self.client.run_task("PUT", f"{self.path}/settings/version-attribute", body)
+        self.last_task_uid, self.has_unchecked_task = task["uid"], False
 
     def get_version(self) -> int:
         """Returns the version for the next read. One less still exceeds that of every write."""
         return MIN_VERSION + 2 * self.last_task_uid + 1
 
-    def fetch_fingerprint(self) -> str:
-        """Returns the `fingerprint` of the newest write, or "" if another client has sent it."""
+    def resume_checkpoint(self, fingerprint: str, lsn: int) -> bool:
+        """Returns whether the index has every change up to `lsn` of the table with `fingerprint`."""
         query = {"indexUids": self.uid, "statuses": "succeeded", "types": WRITE_TASK_TYPES}
         tasks = self.client.send_request("GET", f"/tasks?{urlencode(query)}")["results"]
         matches = [METADATA_PATTERN.fullmatch(task.get("customMetadata") or "") for task in tasks]
         if not matches or not matches[0]:
-            return ""
+            return False
         # The last task can be a late request of an earlier process.
-        return max((int(match[1]), match[2]) for match in matches if match)[1]
+        newest = max(filter(None, matches), key=lambda match: int(match[1]))
+        if newest[2] != fingerprint or int(newest[5]) < lsn:
+            return False
+        self.checkpoint = Checkpoint(newest[3], int(newest[4]), int(newest[5]))
+        return self.verify_checkpoint(fingerprint)
+
+    def verify_checkpoint(self, fingerprint: str) -> bool:
+        """Changes nothing: an update through an array is skipped below a floor, and else fails."""
+        ids, version = self.checkpoint.list_ids(), self.checkpoint.get_test_version()
+        rows = [{self.key_column: id_, "checkpoint": [0], "checkpoint.test": 0} for id_ in ids]
+        body = json.dumps(rows).encode()
+        try:
+            outdated_count = self.run_task(
+                "PUT", "documents", body, version, fingerprint, primaryKey=self.key_column
+            )
+        except RefusedError as error:
+            if error.code != "invalid_document_update":
+                raise
+            return False
+        self.has_unchecked_task = False
+        return outdated_count == len(ids)
+
+    def start_load(self) -> None:
+        self.checkpoint = Checkpoint(uuid.uuid4().hex)
+        self.delete_documents(self.checkpoint.list_ids(), self.checkpoint.get_floor(), "")
+
+    def write_checkpoint(self, fingerprint: str, lsn: int) -> bool:
+        """Records that every change up to `lsn` is written. Returns False if the index lacks one."""
+        checkpoint = Checkpoint(self.checkpoint.load_id, self.checkpoint.number + 1, lsn)
+        body = json.dumps(checkpoint.list_ids()[:1]).encode()
+        self.run_task("POST", "documents/delete-batch", body, checkpoint.get_floor(), fingerprint)
+        self.checkpoint = checkpoint
+        return self.verify_checkpoint(fingerprint)
+
+    def check_last_task(self) -> None:
+        """A recovery of the cluster can lose tasks. A restart repeats those since the checkpoint."""
+        path = f"/tasks?uids={self.last_task_uid}&statuses=succeeded"
+        if not self.client.send_request("GET", path)["results"]:
+            raise FollowerError(
+                f"task {self.last_task_uid} was lost or deleted. Restart the script"
+            )
+
+    def run_task(
+        self, method: str, route: str, body: bytes, version: int, fingerprint: str, **query: str
+    ) -> int:
+        """Returns the number of documents that the task has skipped as outdated."""
+        checkpoint = f"{self.checkpoint.load_id} {self.checkpoint.number} {self.checkpoint.lsn}"
+        query["version"] = str(version)
+        query["customMetadata"] = (
+            f"follow-postgresql {self.get_version()} {fingerprint} {checkpoint}"
+        )
+        task = self.client.run_task(method, f"{self.path}/{route}?{urlencode(query)}", body)
+        if self.has_unchecked_task and task["uid"] != self.last_task_uid + 1:
+            self.check_last_task()
+        self.last_task_uid, self.has_unchecked_task = task["uid"], True
+        return task["details"].get("outdatedDocuments") or 0
 
     def run_write(
         self, route: str, body: bytes, version: int, fingerprint: str, **query: str
     ) -> None:
-        query["version"] = str(version)
-        query["customMetadata"] = f"follow-postgresql {self.get_version()} {fingerprint}"
-        task = self.client.run_task("POST", f"{self.path}/{route}?{urlencode(query)}", body)
-        self.last_task_uid = task["uid"]
-        if "deleteMissing" not in query and task["details"].get("outdatedDocuments"):
+        if self.run_task("POST", route, body, version, fingerprint, **query):
             raise FollowerError(
-                f"task {task['uid']} skipped documents as outdated: another client has written a "
-                f"version above {version}. Stop that client, and delete the index {self.uid}"
+                f"task {self.last_task_uid} skipped documents as outdated: another client has written "
+                f"a version above {version}. Stop that client, and delete the index {self.uid}"
             )
 
     def write_documents(
@@ -140,16 +200,17 @@ class Index:
             self.delete_documents(ids[: len(ids) // 2], version, fingerprint)
             self.delete_documents(ids[len(ids) // 2 :], version, fingerprint)
 
-    def delete_older_documents(self, version: int, fingerprint: str) -> None:
+    def delete_older_documents(self, version: int) -> None:
         """Deletes the documents that have no write above `version`, through a full feed.
 
         A full feed needs a row. Its only one has an unused id, which `skipCreation` leaves out.
         """
-        self.run_write(
+        self.run_task(
+            "POST",
             "documents",
             json.dumps([{self.key_column: str(uuid.uuid4())}]).encode(),
             version,
-            fingerprint,
+            "",
             primaryKey=self.key_column,
             deleteMissing="true",
             maxDeletedFraction="1",

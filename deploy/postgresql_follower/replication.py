@@ -36,7 +36,10 @@ class ReplicationConnection:
             connection_factory=LogicalReplicationConnection, **parameters
         )
         self.cursor = self.connection.cursor()
-        self.cursor.execute("SET statement_timeout = 0; SET lock_timeout = 0")
+        # SQL_ASCII disables the conversion, whose failure for one value would end every stream.
+        self.cursor.execute(
+            "SET statement_timeout = 0; SET lock_timeout = 0; SET client_encoding = SQL_ASCII"
+        )
         self.handle = ctypes.c_void_p(self.connection.pgconn_ptr)
         self.lock, self.is_closed = threading.Lock(), threading.Event()
         self.confirmed_lsn = 0
@@ -47,19 +50,24 @@ class ReplicationConnection:
         system_id, timeline, *_ = self.cursor.fetchall()[0]
         return f"{system_id}_{timeline}"
 
-    def create_temporary_slot(self) -> str:
+    def create_temporary_slot(self) -> tuple[str, int]:
+        """Returns its name and its confirmed LSN."""
         slot = f"follow_postgresql_{self.connection.info.backend_pid}"
         self.cursor.execute(
             f"CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'nothing')"
         )
-        return slot
+        high, low = self.cursor.fetchall()[0][1].split("/")
+        return slot, int(high, 16) << 32 | int(low, 16)
 
     def drop_slot(self, slot: str) -> None:
         self.cursor.execute(sql.SQL("DROP_REPLICATION_SLOT {} WAIT").format(sql.Identifier(slot)))
 
-    def start_streaming(self, slot: str, publication: str, confirmed_lsn: int) -> None:
-        name = sql.Identifier(publication).as_string(self.connection)
-        self.cursor.start_replication(slot, options={"proto_version": 1, "publication_names": name})
+    def start_streaming(self, slot: str, publication: bytes, confirmed_lsn: int) -> None:
+        """`publication` and the messages have the database's encoding."""
+        self.cursor.start_replication_expert(
+            b"""START_REPLICATION SLOT "%s" LOGICAL 0/0 (proto_version '1', publication_names '"%s"')"""
+            % (slot.encode(), publication.replace(b'"', b'""').replace(b"'", b"''"))
+        )
         self.confirmed_lsn = confirmed_lsn
         threading.Thread(target=self.send_heartbeats, daemon=True).start()
 

@@ -1,25 +1,31 @@
 """Reads keys and rows of the published table, each under one definition."""
 
+import itertools
 import json
 from collections.abc import Callable, Collection, Iterator
 
 import psycopg2
 from psycopg2 import sql
-from psycopg2.errors import LockNotAvailable
+from psycopg2.errors import CharacterNotInRepertoire, LockNotAvailable, UntranslatableCharacter
 
-from . import iterate_attempts
+from . import iterate_attempts, log_message
 from .database import Database, parse_copy
 from .definition import Definition, fetch_definition
 
+# Keys are exchanged as hex, because the database can have text that has no UTF-8 form.
 ROWS_QUERY = """
     WITH _keys AS MATERIALIZED (
-      SELECT _text::{key_type} AS _key FROM unnest(ARRAY(SELECT json_array_elements_text({keys}))) _text
+      SELECT convert_from(decode(_hex, 'hex'), getdatabaseencoding())::{key_type} AS _key
+      FROM unnest(ARRAY(SELECT json_array_elements_text({keys}))) _hex
     )
     SELECT to_json(_key)::text, '' FROM _keys
     UNION ALL SELECT to_json(_row.{key})::text, to_json(_row.*)::text FROM (
-      SELECT {columns} FROM {source} WHERE ({row_filter}) AND {key} IN (SELECT _key FROM _keys)
+      SELECT {columns} FROM {source} WHERE {has_rows} AND ({row_filter})
+        AND {key} IN (SELECT _key FROM _keys)
     ) _row"""
-KEYS_QUERY = "SELECT {key}::text FROM {source} WHERE {row_filter}"
+KEYS_QUERY = """
+    SELECT encode(convert_to({key}::text, getdatabaseencoding()), 'hex')
+    FROM {source} WHERE {row_filter}"""
 
 
 class Table:
@@ -76,17 +82,33 @@ class Table:
             if not self.refresh_definition() and file:
                 return parse_copy(file)
 
-    def read_keys(self) -> Iterator[str | None]:
+    def read_keys(self) -> Iterator[bytes | None]:
         """Returns the text of every key of one snapshot."""
         rows = self.run_query(lambda: self.build_query(KEYS_QUERY), [])
-        return (None if key is None else key.decode() for (key,) in rows)
+        return (None if key is None else bytes.fromhex(key.decode()) for (key,) in rows)
 
     def read_rows(
-        self, keys: Collection[str | None], xids: Collection[int]
+        self, keys: Collection[bytes | None], xids: Collection[int], has_rows: bool = True
     ) -> Iterator[list[bytes | None]]:
         """Returns [key, ""] for each of `keys`, and [key, row] for each of their rows, as JSON.
 
-        The rows are from one snapshot, which includes the transactions `xids`.
+        The rows include the transactions `xids`. A row that has no UTF-8 form is left out.
         """
-        literal = sql.Literal(json.dumps(list(keys), ensure_ascii=False))
-        return self.run_query(lambda: self.build_query(ROWS_QUERY, keys=literal), xids)
+        literal = sql.Literal(json.dumps([None if key is None else key.hex() for key in keys]))
+        flag = sql.Literal(has_rows)
+        try:
+            return self.run_query(
+                lambda: self.build_query(ROWS_QUERY, keys=literal, has_rows=flag), xids
+            )
+        except (CharacterNotInRepertoire, UntranslatableCharacter) as error:
+            if not keys:
+                raise
+            cause = error.diag.message_primary
+        key_list, middle = list(keys), len(keys) // 2
+        if middle:
+            halves = key_list[:middle], key_list[middle:]
+            return itertools.chain(*(self.read_rows(half, xids) for half in halves))
+        if not has_rows:
+            return iter([])
+        log_message(f"skipped the row with the key {key_list[0]!r}: {cause}")
+        return self.read_rows(keys, xids, has_rows=False)

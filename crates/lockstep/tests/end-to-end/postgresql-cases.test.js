@@ -13,6 +13,8 @@ import { readDocuments, sortById } from "./postgresql.js";
 const MAX_REQUEST_BYTES = 8 << 20;
 const PARTS_SQL = `CREATE TABLE parts (id int PRIMARY KEY, price numeric); ${MANUAL_SQL}
   INSERT INTO parts SELECT n, 10 FROM generate_series(1, 100) n;`;
+// Only the requests of a checkpoint have a version of 22 digits.
+const CHECKPOINT_PATTERN = /version=\d{22}/;
 const DROP_SLOT_SQL = "SELECT pg_drop_replication_slot('parts')";
 let cluster, key;
 
@@ -50,7 +52,7 @@ class Fixture {
   async forwardRequest(request, response) {
     const { method, url, headers } = request;
     const body = method === "GET" ? undefined : await buffer(request);
-    if (body) await this.onWrite({ url, body });
+    if (body) await this.onWrite({ method, url, body });
     delete headers.connection;
     const reply = await fetch(cluster.url + url, { method, headers, body });
     response.writeHead(reply.status).end(await reply.text());
@@ -87,11 +89,13 @@ class Fixture {
     for (const state of states) assert.deepEqual(state, expected);
   }
 
-  /** Holds the next write of documents and its retries. Returns the function that releases them. */
+  /** Holds the next write of rows and its retries. Returns the function that releases them. */
   holdNextWrite() {
     let release, releaseWrite;
     this.onWrite = ({ url }) =>
-      url.includes("/documents") && (release ??= new Promise((it) => (releaseWrite = it)));
+      url.includes("/documents") &&
+      !CHECKPOINT_PATTERN.test(url) &&
+      (release ??= new Promise((it) => (releaseWrite = it)));
     return waitUntil(() => releaseWrite ?? assert.fail("no write has arrived"));
   }
 }
@@ -167,6 +171,19 @@ const SQL_CASES = {
     `BEGIN; ALTER PUBLICATION parts DROP TABLE parts; DELETE FROM parts WHERE id < 5;
       ALTER PUBLICATION parts ADD TABLE parts; COMMIT`,
   ],
+  "a table that left the published schema meanwhile": [
+    PARTS_SQL.replace("FOR TABLE parts", "FOR TABLES IN SCHEMA public") + "CREATE SCHEMA other",
+    `BEGIN; ALTER TABLE parts SET SCHEMA other; DELETE FROM other.parts WHERE id = 1;
+      ALTER TABLE other.parts SET SCHEMA public; COMMIT`,
+  ],
+  "a partition whose replica identity lacked the key meanwhile": [
+    `CREATE TABLE parts (number int, id int) PARTITION BY RANGE (number);
+      CREATE TABLE north PARTITION OF parts (PRIMARY KEY (number)) DEFAULT;
+      ALTER TABLE parts REPLICA IDENTITY FULL; ALTER TABLE north REPLICA IDENTITY FULL;
+      INSERT INTO parts VALUES (1, 1), (2, 2); ${ROOT_PUBLICATION_SQL}`,
+    `BEGIN; ALTER TABLE north REPLICA IDENTITY DEFAULT; UPDATE parts SET id = 3 WHERE id = 1;
+      ALTER TABLE north REPLICA IDENTITY FULL; COMMIT`,
+  ],
   "a recreated publication": [
     PARTS_SQL,
     `DROP PUBLICATION parts; DELETE FROM parts WHERE id < 5; ${MANUAL_SQL}`,
@@ -227,6 +244,9 @@ const REFUSED_CASES = {
   "a publication without deletions": "ALTER PUBLICATION parts SET (publish = 'insert, update')",
   "a replica identity without the key": `ALTER TABLE parts DROP CONSTRAINT parts_pkey,
     ADD number serial, ADD PRIMARY KEY (number) INCLUDE (id), REPLICA IDENTITY DEFAULT`,
+  "a replica identity without the key, under a column list and a row filter": `ALTER TABLE parts
+    DROP CONSTRAINT parts_pkey, ADD number serial PRIMARY KEY, REPLICA IDENTITY DEFAULT;
+    ALTER PUBLICATION parts SET TABLE parts (id, price, number) WHERE (number > 0)`,
 };
 
 for (const [name, change] of Object.entries(REFUSED_CASES)) {
@@ -240,7 +260,67 @@ for (const [name, change] of Object.entries(REFUSED_CASES)) {
     assert.equal(writeCount, 0);
     assert.equal(await fixture.runSql("SELECT count(*) FROM pg_replication_slots"), "0");
     await fixture.runSql(fixture.follower.log.match(/Run: (.*;)/)[1]);
+    await fixture.runSql("UPDATE parts SET price = 11");
     await fixture.checkEqualCopy();
+  });
+}
+
+test("a slot that cannot be used is refused before any write", async (context) => {
+  const fixture = await Fixture.create(
+    context,
+    `${PARTS_SQL} CREATE ROLE reader LOGIN; GRANT SELECT ON parts TO reader;
+    SELECT pg_create_physical_replication_slot('other' || n) FROM generate_series(1, 9) n`,
+  );
+  let writeCount = 0;
+  fixture.onWrite = () => writeCount++;
+  for (const [flag, message] of [
+    ["--database=user=reader", /replication role|REPLICATION attribute/],
+    ["--slot=parts-index", /--slot is 'parts-index'/],
+    ["--slot=other1", /physical replication slot|slot "other1"/],
+    ["--slot=parts", /two free replication slots/],
+  ]) {
+    fixture.startFollower(flag);
+    await fixture.follower.waitForMessage(message);
+    await fixture.follower.stop();
+    assert.equal(writeCount, 0, flag);
+  }
+});
+
+test("a row that a price index refuses blocks no other", async (context) => {
+  await cluster.runTask("PATCH", "/indexes/parts/settings", {
+    priceListFormat: { attribute: "price" },
+  });
+  const fixture = await Fixture.createLoaded(
+    context,
+    `CREATE TABLE parts (id int PRIMARY KEY, list text, "documentId" text, price int); ${MANUAL_SQL}
+    INSERT INTO parts VALUES (1, 'north', 'P1', 10)`,
+  );
+  await fixture.runSql(
+    "INSERT INTO parts VALUES (2, 'south', 'P1'); UPDATE parts SET price = 11 WHERE id = 1",
+  );
+  await fixture.checkEqualCopy("(SELECT * FROM parts WHERE id = 1)");
+});
+
+// The byte 0x81 has no UTF-8 form in either encoding.
+for (const [encoding, umlaut] of [
+  ["SQL_ASCII", "\\303\\274"],
+  ["WIN1252", "\\374"],
+]) {
+  test(`a byte that ${encoding} cannot convert blocks no other row`, async (context) => {
+    const fixture = await Fixture.create(
+      context,
+      `CREATE DATABASE shop ENCODING '${encoding}' TEMPLATE template0`,
+    );
+    Object.assign(fixture.postgresql.env, { PGDATABASE: "shop", PGCLIENTENCODING: "UTF8" });
+    await fixture.runSql(String.raw`CREATE TABLE parts (id text PRIMARY KEY, name text); ${MANUAL_SQL}
+      INSERT INTO parts VALUES ('a', 'pad'), (E'${umlaut}', 'pad'), (E'x\201', 'pad'), ('y', E'\201')`);
+    const source = "(SELECT * FROM parts WHERE name = 'pad' AND id NOT LIKE 'x%')";
+    fixture.startFollower();
+    await fixture.checkEqualCopy(source);
+    await fixture.runSql(String.raw`UPDATE parts SET name = E'\201' WHERE id = 'a';
+      UPDATE parts SET id = id || '2', name = 'pad' WHERE id <> 'a'`);
+    await fixture.checkEqualCopy(source);
+    assert.match(fixture.follower.log, /skipped the row with the key b'a'/);
   });
 }
 
@@ -335,6 +415,76 @@ test("a deleted index is loaded again", async (context) => {
   await cluster.runTask("DELETE", "/indexes/parts");
   await fixture.runSql("UPDATE parts SET price = 11 WHERE id = 1");
   await fixture.checkEqualCopy();
+});
+
+const MISSED_CHANGES_SQL =
+  "UPDATE parts SET price = 20 WHERE id = 1; DELETE FROM parts WHERE id = 2;";
+
+// In each case, the index `parts` ends without `MISSED_CHANGES_SQL`, which its slot has passed.
+const INCOMPLETE_INDEX_CASES = {
+  "its slot was recreated": async (fixture) => {
+    await fixture.runSql(`${MISSED_CHANGES_SQL} ${DROP_SLOT_SQL};
+      SELECT pg_create_logical_replication_slot('parts', 'pgoutput')`);
+  },
+  "its slot was used for another index": async (fixture) => {
+    await fixture.runSql(MISSED_CHANGES_SQL);
+    fixture.startFollower("--index=other");
+    await fixture.postgresql.waitForSlot("parts");
+    await fixture.stopFollower();
+  },
+};
+
+for (const [name, missChanges] of Object.entries(INCOMPLETE_INDEX_CASES)) {
+  test(`the index is reloaded after ${name}`, async (context) => {
+    context.after(() => cluster.runTask("DELETE", "/indexes/other"));
+    const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+    await fixture.stopFollower();
+    await missChanges(fixture);
+    fixture.startFollower();
+    await fixture.checkEqualCopy();
+  });
+}
+
+for (const isStopped of [false, true]) {
+  test(`an earlier copy that is swapped in is reloaded${isStopped ? " after a stop" : ""}`, async (context) => {
+    context.after(() => cluster.runTask("DELETE", "/indexes/other"));
+    const fixture = await Fixture.create(context, PARTS_SQL);
+    // This key cannot list the swap.
+    const scope = { actions: MANUAL_ACTIONS, indexes: ["parts"], expiresAt: null };
+    const { key } = await cluster.call("POST", "/keys", scope);
+    const writes = [];
+    fixture.onWrite = (write) => writes.push(write);
+    fixture.follower = new Follower(fixture.postgresql, fixture.url, key, "parts");
+    await fixture.checkEqualCopy();
+    // The copy gets the same requests, as it does in `restore-index --until-task`.
+    for (const { method, url, body } of writes.splice(0)) {
+      await cluster.runTask(method, url.replace("/parts/", "/other/"), JSON.parse(body));
+    }
+    await fixture.runSql(MISSED_CHANGES_SQL);
+    await fixture.checkEqualCopy();
+    if (isStopped) await fixture.stopFollower();
+    await cluster.runTask("POST", "/swap-indexes", [{ indexes: ["parts", "other"] }]);
+    if (isStopped) fixture.follower.start();
+    await fixture.checkEqualCopy();
+  });
+}
+
+test("a write that the cluster loses is repeated", async (context) => {
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  // Before the next request, the write and its task vanish, as in a recovery of the cluster.
+  fixture.onWrite = ({ body }) => {
+    if (!body.includes('"price":20')) return;
+    fixture.onWrite = async () => {
+      fixture.onWrite = () => {};
+      const { results } = await cluster.call("GET", "/tasks?limit=1");
+      const path = `/indexes/parts/documents?version=${results[0].customMetadata.split(" ")[1]}`;
+      const { uid } = await cluster.runTask("POST", path, [{ id: 1, price: 10 }]);
+      await cluster.runTask("DELETE", `/tasks?uids=${results[0].uid},${uid}`);
+    };
+  };
+  await fixture.runSql("UPDATE parts SET price = 20 WHERE id = 1");
+  await fixture.checkEqualCopy();
+  assert.match(fixture.follower.log, /was lost/);
 });
 
 test("the slot and index of release 0.4.0 are continued and repaired", async (context) => {

@@ -18,6 +18,7 @@ const FIXED_ROW_COUNT = 50;
 // The ids of `parts_low` are below this, and those of `parts_high` below twice this.
 const PARTITION_SIZE = 200;
 const LARGE_ROW_COUNT = 21_000;
+const MIN_READ_COUNT = ROUND_COUNT * STEPS_PER_ROUND;
 
 const postgresql = new Postgresql();
 let cluster, follower;
@@ -120,15 +121,26 @@ function runTransaction(buildStatement, setting = "on") {
     BEGIN; ${buildStatement()}; COMMIT`);
 }
 
+/** Repeats a read only after 503, or if a killed node has cut off the body of its response. */
+async function readStateAfter(minTaskUid) {
+  const result = await waitUntil(() =>
+    readState(cluster.url, "parts", minTaskUid).catch((error) => {
+      if (error.status === 503 || error.message === "terminated") throw error;
+      return error;
+    }),
+  );
+  if (result instanceof Error) throw result;
+  return result;
+}
+
 /** Reads until `signal` is aborted, checks each result against the earlier ones, and counts them. */
 async function checkReads(signal) {
   const minRevisions = new Map();
   let [previousDocuments, previousTaskUid, readCount] = [[], 0, 0];
   while (!signal.aborted) {
     await sleep(10);
-    const { documents, taskUid } = await readState(cluster.url, "parts").catch(() => ({}));
-    // Fresh replicas can differ by unfinished tasks, which is the cluster's order, not the script's.
-    if (!documents || taskUid < previousTaskUid) continue;
+    const { documents, taskUid } = await readStateAfter(previousTaskUid);
+    assert.ok(taskUid >= previousTaskUid, `read task ${taskUid} after ${previousTaskUid}`);
     previousTaskUid = taskUid;
     assert.equal(documents.filter(({ id }) => id < 0).length, FIXED_ROW_COUNT);
     for (const { id, revision } of previousDocuments) minRevisions.set(id, revision + 1);
@@ -214,7 +226,7 @@ test("no read shows an older row, and the index ends equal to the table", async 
     context.diagnostic(follower.log);
     throw reason;
   }
-  assert.ok(results[0].value > 0);
+  assert.ok(results[0].value >= MIN_READ_COUNT, `only ${results[0].value} reads`);
   const reloadCount = follower.log.match(/loaded the index/g).length;
   context.diagnostic(`seed ${SEED}: ${results[0].value} reads, ${reloadCount} loads`);
 });

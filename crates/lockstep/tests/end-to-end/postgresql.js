@@ -117,12 +117,14 @@ export function sortById(rows) {
   return rows.sort((left, right) => (left.id < right.id ? -1 : 1));
 }
 
-/** Returns all documents of one fresh state, and its last task. */
-export async function readState(url, index) {
+/** Returns all documents of one fresh state, and its last task. An error has the `status`. */
+export async function readState(url, index, minTaskUid) {
   const headers = { authorization: `Bearer ${MASTER_KEY}`, "lockstep-read": "fresh" };
-  const response = await fetch(`${url}/indexes/${index}/documents?limit=100000`, { headers });
+  const query = `limit=100000${minTaskUid === undefined ? "" : `&minTaskUid=${minTaskUid}`}`;
+  const response = await fetch(`${url}/indexes/${index}/documents?${query}`, { headers });
+  const { status } = response;
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { status });
   const page = await response.json();
-  assert.ok(response.ok, JSON.stringify(page));
   const taskUid = Number(response.headers.get("lockstep-last-applied-task-uid"));
   return { documents: sortById(page.results), taskUid };
 }

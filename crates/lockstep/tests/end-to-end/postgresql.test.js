@@ -62,7 +62,9 @@ test("the index equals the table, although the script and the leader are killed"
     UPDATE parts SET stock = id;`);
   await waitForEqualCopy();
 
-  const oldLsn = await runSql("SELECT pg_current_wal_lsn() - '0/0'");
+  // A write that the running process began now would have at least this version.
+  const { results } = await cluster.call("GET", "/tasks?indexUids=parts&limit=1");
+  const oldVersion = results[0].customMetadata.split(" ")[1];
   const { leader } = await cluster.call("GET", "/cluster");
   await insertParts(1000, 22_000);
   await cluster.stopNode(
@@ -81,9 +83,11 @@ test("the index equals the table, although the script and the leader are killed"
   }
   await waitForEqualCopy();
   // A request of a killed process can arrive at any later time.
-  const path = `/indexes/parts/documents?version=${oldLsn}`;
-  const task = await cluster.runTask("POST", path, [{ id: 40 }, { id: 50 }]);
-  assert.equal(task.details.outdatedDocuments, 2);
+  const path = `/indexes/parts/documents?version=${oldVersion}`;
+  // Only the row 51 has no later write, so its outcome shows that the version is a real one.
+  const unchangedRows = await postgresql.readRows("(SELECT * FROM parts WHERE id = 51)");
+  const task = await cluster.runTask("POST", path, [{ id: 40 }, { id: 50 }, ...unchangedRows]);
+  assert.deepEqual([task.details.outdatedDocuments, task.details.receivedDocuments], [2, 3]);
   await waitForEqualCopy();
 
   await runSql("TRUNCATE parts");
