@@ -15,3 +15,5 @@ soft stop had closed it.
 **Test.** `load_balancer::a_reload_and_a_soft_stop_let_open_writes_finish`.
 
 **Cost.** One more header in each request to a node. A frontend with TLS needs `ssl` on three server lines.
+HAProxy's CPU time for a search was 41-65 µs before (median 49) and 39-59 µs after (median 51), in 11
+alternating runs of `wrk` on a loaded machine.
