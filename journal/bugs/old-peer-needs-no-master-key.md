@@ -12,3 +12,6 @@ exits at its start with the upgrade path. The policy that followed the members' 
 **Test.** `peer_that_cannot_prove_the_master_key_is_refused`. Its predecessor asserted the acceptance.
 
 **Cost.** 0.3.0 upgrades through 0.4.0, or with a stop of all nodes.
+
+**Second round.** An independent model tester saw a node exit at its restart beside a forgotten one with `--max-cluster-version 3`. Once the cluster
+version is 4 no node can go back, so the check now ends then. `absent_member_of_version_3_delays_no_write` covers it.

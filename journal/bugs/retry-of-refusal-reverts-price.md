@@ -20,3 +20,15 @@ was not built.
 **Test.** `retry_rule_of_an_sdk_reverts_no_later_price`, with pauses of 0.3 s and 2.5 s.
 
 **Cost.** A client sees an error where a retry was often harmless. That includes the writes that arrive within 100 ms after a long pause.
+
+## Open: a node without a leader
+
+An independent model tester of this fix cut off a follower. Its write waited 4 s for a leader and got 503 `no_quorum`, while the majority
+registered a later price. The retry reverted that price.
+
+That node cannot know whether there is a later write. Refusing at once does not help, because the SDK waits a second before each retry. Only a 4xx
+for every refusal without a majority would, which would end the automatic retry of all writes in each lost election, and change the promised 503. That
+is a trade-off, and it was not built. `retry_of_no_quorum_reverts_no_later_price` is expected to fail.
+
+The same tester found that a dump import ended at a 409 after a pause, although it was the only writer. It now repeats such a write if no other
+client has a task on that index. The first version of that retried at once, and spent all attempts within the 100 ms after the pause. It now waits 200 ms.

@@ -18,6 +18,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 250_000;
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 const MAX_OVERTAKEN_RETRY_COUNT: usize = 10;
+const OVERTAKEN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct TaskRequest {
     pub method: Method,
@@ -184,12 +185,16 @@ pub async fn retry_overtaken_write<T>(
     is_current: impl AsyncFn() -> Result<bool>,
 ) -> Result<T> {
     for _ in 0..MAX_OVERTAKEN_RETRY_COUNT {
-        match write().await {
-            Err(error) if is_overtaken(&error) && is_current().await? => {
-                eprintln!("Retrying: {error:#}")
-            }
+        let error = match write().await {
+            Err(error) if is_overtaken(&error) => error,
             result => return result,
+        };
+        // A node refuses every write for a moment after a pause.
+        tokio::time::sleep(OVERTAKEN_RETRY_INTERVAL).await;
+        if !is_current().await? {
+            return Err(error);
         }
+        eprintln!("Retrying: {error:#}");
     }
     write().await
 }

@@ -10,9 +10,12 @@ use tokio::time::sleep;
 use crate::ClusterConfig;
 use crate::consensus::{ClusterView, Consensus, ConsensusError, StartError};
 
-/// Fails if a member below [`MIN_CLUSTER_VERSION`] is running. The index is not converted yet, so the
-/// earlier release can start again on the data directory.
+/// Fails if a member below [`MIN_CLUSTER_VERSION`] is running, while the cluster is below it too. The index
+/// is not converted yet, so the earlier release can start again on the data directory.
 pub(crate) async fn check_peer_releases(consensus: &Consensus) -> Result<(), StartError> {
+    if consensus.read_state(TaskState::cluster_version) >= MIN_CLUSTER_VERSION {
+        return Ok(());
+    }
     let view = consensus.get_view();
     let members = view.members.values().filter(|it| it.engine_version < MIN_CLUSTER_VERSION);
     let replies = join_all(members.clone().map(|it| consensus.describe_peer(&it.address)));

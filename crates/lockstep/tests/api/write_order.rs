@@ -99,6 +99,35 @@ async fn retry_rule_of_an_sdk_reverts_no_later_price() -> Result<()> {
     Ok(())
 }
 
+/// A node without a leader cannot know of a later write, and its refusal asks for a retry.
+#[tokio::test]
+#[should_panic(expected = "the retry has reverted the later price")]
+async fn retry_of_no_quorum_reverts_no_later_price() {
+    let (cluster, client) = start_cluster(3, &[]).await.unwrap();
+    load_parts(&client).await.unwrap();
+    let leader = cluster.wait_for_leader().await.unwrap();
+    let isolated = (leader + 1) % 3;
+    let [isolated_client, client] = [isolated, leader].map(|node| cluster.get_client(node));
+    cluster.isolate_nodes(&[isolated]);
+    wait_until("the node has no leader", async || {
+        ensure!(isolated_client.get_json("/cluster").await?["leader"].is_null());
+        Ok(())
+    })
+    .await
+    .unwrap();
+    let mut stream = send_price(&isolated_client, 1).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    client.run_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1, "price": 2}])).await.unwrap();
+    if read_status(&mut stream).await.unwrap() == 503 {
+        client
+            .run_task(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1, "price": 1}]))
+            .await
+            .unwrap();
+    }
+    let price = read_final_price(&client).await.unwrap();
+    assert_eq!(price, 2, "the retry has reverted the later price");
+}
+
 #[tokio::test]
 async fn write_of_a_client_that_closed_during_a_short_pause_is_refused() -> Result<()> {
     let (mut cluster, client) = start_cluster(1, &[]).await?;

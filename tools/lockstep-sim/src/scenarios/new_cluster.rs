@@ -38,6 +38,13 @@ fn absent_member_of_version_3_delays_no_write() {
             simulation.run_for_millis(3000);
             assert_eq!(simulation.get_cluster_version(0), MIN_CLUSTER_VERSION);
 
+            // Its return stops no other node from starting.
+            simulation.wipe_host(old);
+            simulation.start_hosts(&[old]);
+            simulation.stop_hosts(&[0]);
+            simulation.start_hosts(&[0]);
+            simulation.stop_hosts(&[old]);
+
             simulation.hosts[old].config.max_cluster_version = ENGINE_VERSION;
             simulation.start_hosts(&[old]);
             simulation.wait_until(|it| it.get_cluster_version(old) == ENGINE_VERSION);
