@@ -19,3 +19,9 @@ a word, hidden or a number. A sheet whose view hides zeros has hidden values too
 `a_digit_mask_changes_no_type_or_sign_of_a_negative_number` expected `1` for a text cell that shows `100%`.
 
 **Limit.** Conditional formatting and font colors are not read, so white text is a value.
+
+## Three regressions of the first fix
+
+An independent model tester found them. A zero that showed as `- Ft` made its column text, because only known currencies counted: the unit is now the text around the digits of the
+format's positive section. A boolean under `;;;` was imported. A hidden zero in a covered cell hid the value of its merged range. The tests are
+`a_zero_that_the_sheet_does_not_show_is_no_price` and `a_boolean_can_be_hidden_and_a_covered_cell_hides_nothing`.

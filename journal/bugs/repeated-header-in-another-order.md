@@ -15,3 +15,8 @@ names, such as `id,Bestand,Preis`, has two readings. A row that merely has names
 **Limit.** A second header without any name of the first is a row like any other, unless a typed column refuses it.
 
 **Cost.** A million rows (25 MB), uploaded and indexed by development builds on a loaded machine, took 6.5-6.9 CPU seconds before and 6.0-7.4 after, in four alternating runs.
+
+## One moved name is enough
+
+An independent model tester swapped prices with `sku,stock,cost` below `id,price,stock`. A row now has two readings if it has one column's name in another column, and no digit outside
+the names. The limit is a second header that moves no name and renames the key, or has a digit in a new name. The tester also saw `WIPER,-,-,` refused, because `-` was normalized to the name of an unnamed column.

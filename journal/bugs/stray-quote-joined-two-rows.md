@@ -26,3 +26,10 @@ Valid comma-separated files from Python's `csv` module that admission refuses, i
 | `id,name,text,price` | 0, 0 | 38, 12 |
 
 Exempting a comma between digits would accept more of them, and would also join `OC 90,"Hose` with `OC 91,150 mm"`.
+
+## The exemption for prose is undone
+
+An independent model tester joined rows through it in files of any width: `A8,"Clamp,` above `A9, Pipe 1/2",113`. Every cell that 0.4.0 refused is refused again, so the table's second
+numbers are too low, and prose that ends in a digit needs `csvMode=strict`. The model has the condition of 0.4.0 and the new one for two lines.
+
+The same tester saw two lines of prose refused beside a padded cell. They are accepted if they have no digit. With one, they have the form of `A8, "Clamp, 90` above `A9, Hose 12 in", 100`.

@@ -85,6 +85,12 @@ fn a_stray_quote_and_an_inch_or_ditto_mark_join_no_rows() {
         "id;price;name\nA8;90;\"Clamp\nA9;100;Type XL\"\n",
         "name,id\n\"Clamp,A8\nType XL\",A9\n",
         "id,name\nA8,\"Clamp\nA9,Hose, black\"\n",
+        "id,name\nA8,\"Clamp\nA9, Pipe 1/2\"\n",
+        "id,name,price\nA8,\"Clamp,\nA9, Pipe 1/2\",113\n",
+        "id,name,price\nA8,\"Clamp,\nA9, Hose 12 in\",113\n",
+        "id,name,price\nA8,\"Clamp, 12.50\nA9, Pipe 1/2\",113\n",
+        "id,name,price\nA7,\"Clamp,\nA8, Nut,\nA9, Type XL\",113\n",
+        "id, name, price\nA8, \"Clamp, 90\nA9, Hose 12 in\", 100\n",
         "id, name\nA, \"Hose\n\nB, Pipe 1,5\"\n",
         "name,id\n\"Hose 12,4711\nPipe ¾\",4712\n",
         "id,name,price\nA,\"Pad, $1.50 \nC,Disc, POA \nB,Hose 1/2\", $2.50 \n",
@@ -120,8 +126,8 @@ fn a_multi_line_cell_that_cannot_be_rows_is_accepted() {
         "Clamp\nzinc plated",
         "Clamp, heavy\nsteel, zinc plated",
         "Pad\nSizes 8,10",
-        "Pad, front\nFits Golf 2018, 2019",
-        "Pad, front,\nlow dust, quiet\nWidth: 52, height: 20",
+        "Pad, front\nFits Golf 2018, 2019 and later",
+        "Pad, front,\nlow dust, quiet",
         "Pad, front\nS,M,L,XL",
         "Pad, front\nceramic, low dust\nGolf, Polo, Passat",
         "Pad, front\nceramic, low dust, quiet\nGolf, Polo, Passat",
@@ -130,6 +136,8 @@ fn a_multi_line_cell_that_cannot_be_rows_is_accepted() {
     ] {
         assert_accepted(&format!("id,name,price\n1,\"{cell}\",50\n"), 1);
     }
+    assert_accepted("id, text, price\nA1, \"Pad, front\nLow dust, quiet\", 5.00\n", 1);
+    assert_accepted("id,text,price\nA1,\"Pad, front\nLow dust, quiet\",  5.00\n", 1);
     assert_accepted("id,\"Price,\nEUR\"\n1,50\n", 1);
 }
 
@@ -378,12 +386,9 @@ fn has_joined_rows(document: &Value) -> bool {
     let has_surplus_cells = last_line.replace(", ", "").split(',').count() > cells.len();
     let ends_in_digit = |cell: &&str| cell.contains('\n') && cell.ends_with(char::is_numeric);
     row.lines().all(|line| line.split(',').count() >= cells.len())
-        && !is_prose
-        && match row.lines().count() {
-            1 => false,
-            2 => !has_surplus_cells || cells.iter().any(ends_in_digit),
-            _ => true,
-        }
+        && (cells.iter().any(ends_in_digit)
+            || (row.lines().count() >= 3 && !is_prose)
+            || (row.lines().count() == 2 && !is_prose && !has_surplus_cells))
 }
 
 #[test]
@@ -404,18 +409,12 @@ fn no_stray_quote_joins_the_rows_of_a_writer_that_escapes_nothing() {
 }
 
 #[test]
-fn a_valid_file_with_prose_in_several_lines_is_accepted() {
-    let lines =
-        ["Pad, front", "Fits 2018, 2019, 2020", "Golf, Polo,", "Width: 52", "Disc 15\"", ""];
+fn a_valid_file_with_prose_that_ends_in_no_digit_is_accepted() {
+    let lines = ["Pad, front", "Fits 2018, 2019, 2020 only", "Width: 52 mm", "Disc 15\"", ""];
     for lines in
         (2..=4).flat_map(|count| std::iter::repeat_n(lines, count).multi_cartesian_product())
     {
-        let text = lines.join("\n");
-        // A last comma may precede a ditto mark.
-        if text.trim_end().ends_with(',') {
-            continue;
-        }
-        let cell = quote_cell(&text);
+        let cell = quote_cell(&lines.join("\n"));
         assert_accepted(&format!("id,text\nA1,{cell}\n"), 1);
         assert_accepted(&format!("id,text,price\nA1,{cell},1.50\n"), 1);
     }
@@ -437,11 +436,28 @@ fn the_header_of_a_second_file_is_no_document() {
     assert!(upload_file(STRICT_CSV, file).unwrap_err().contains("repeats the header at line 3 "));
     assert_eq!(import_valid_rows(file).unwrap().len(), 2);
     assert_eq!(convert_file(file, 4).unwrap().len(), 3);
-    for header in ["id,Bestand,Preis", "stock,id,cost", "sku,stock,price"] {
+    for header in
+        ["id,Bestand,Preis", "stock,id,cost", "sku,stock,price", "sku,stock,cost", "stock,sku,cost"]
+    {
         let file = build_file(header).replace(":number", "");
         assert_ambiguous(&file, "or the header of a second table", 3);
     }
-    assert_accepted("id,sale,new\nA1,Sale,New\nbolt,Sale,New\nA2,id,sale\nnew,x,y\n", 4);
+    assert_accepted("id,sale,new\nA1,Sale,New\nbolt,Sale,New\nA2,id,sale\nnew,x,5\n", 4);
+    assert_accepted("id,price,stock,\nWIPER,-,-,\nA2,5,6,\n", 2);
+}
+
+#[test]
+#[should_panic(expected = "the second header is a document")]
+fn a_second_header_without_a_moved_name_is_refused() {
+    let file = "id,price,stock\nA1,34.90,5\nsku,quantity,cost\nA2,3,12\n";
+    assert!(upload_file(CSV, file).is_err(), "the second header is a document");
+}
+
+#[test]
+#[should_panic(expected = "the rows are joined")]
+fn a_stray_quote_joins_no_rows_that_have_the_form_of_prose() {
+    let file = "id,name,price\nA8,\"Clamp, 12.50\nA9, Hose 12 in\",113\n";
+    assert!(upload_file(CSV, file).is_err(), "the rows are joined");
 }
 
 #[test]
@@ -450,7 +466,8 @@ fn the_cells_of_a_file_decide_its_decimal_mark() {
     for (cells, expected) in [
         (["150.000 ₫", "45.000 ₫", "1"], [Some(150.0), None]),
         (["1.049 €", "45 €", "0.5"], [Some(1.049), None]),
-        (["1.049 €", "45 €", "0,5"], [None, Some(1049.0)]),
+        (["1.049 €", "45 €", "0,5"], [None; 2]),
+        (["1.049 €", "45 €", "1.200,5"], [None, Some(1049.0)]),
         (["1.250 KWD", "45", "0,5"], [None; 2]),
         (["1.049", "45", "0,5"], [None; 2]),
         (["+1.049", "45", "1"], [Some(1.049), None]),
@@ -458,7 +475,9 @@ fn the_cells_of_a_file_decide_its_decimal_mark() {
         (["1.049 €", "34,90 €", "1"], [Some(1049.0); 2]),
         (["1.049", "45", "1"], [Some(1.049); 2]),
         (["1,500", "12", "1,049.50"], [None, Some(1500.0)]),
-        (["€1,500", "12", "0.5"], [None, Some(1500.0)]),
+        (["€1,500", "12", "1,200.5"], [None, Some(1500.0)]),
+        (["1,049 €", "12", "1.6"], [None; 2]),
+        (["1,250", "2,375", "1.6"], [None; 2]),
         (["$1,500", "12", "1"], [Some(1500.0); 2]),
         (["1,500", "12", "1"], [None; 2]),
         (["1,500", "12", "1.049"], [None; 2]),
@@ -471,6 +490,8 @@ fn the_cells_of_a_file_decide_its_decimal_mark() {
         let imported = import_valid_rows(&file).unwrap().into_iter().find(|it| it["id"] == "A1");
         assert_eq!(imported.and_then(|it| it["a"].as_f64()), expected[1], "{file}");
     }
+    let file = "id;usd:number;eur;weight:number\nA1;1,049.50;34,90;1,250\n";
+    assert!(convert_file(file, 5).unwrap_err().contains("can mean 1250 or 1.250"));
 }
 
 #[test]

@@ -147,7 +147,11 @@ async fn import_rows(
         StoredIndex::fetch(submitter, index_uid, options.replace && !options.dry_run).await?;
     let stored_key = index.as_ref().and_then(|index| index.primary_key.clone());
     let primary_key = options.primary_key.clone().or(stored_key);
-    let key = KeyColumn { primary_key, mappings: options.map.clone() };
+    let key = KeyColumn {
+        primary_key,
+        mappings: options.map.clone(),
+        skips_creation: options.skips_creation(),
+    };
     let source = Source::read(path, &options.source, key)?;
     let identity = ImportIdentity::new(options, &source);
     let upload = async {
@@ -201,6 +205,11 @@ async fn read_checked_rows(
              primary key `{stored_key}`; to rename the column, pass --map '{key}={stored_key}'"
         );
     }
+    let unit = if source.sheet.is_some() { "row" } else { "line" };
+    if let Some(index) = index {
+        title::check_title_ids(&source.title, index, unit).await?;
+    }
+    title::print_title(&source.title, unit);
     let rows = columns::read_matched_rows(source, options, index).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.filter(|_| !options.update && !options.replace) {

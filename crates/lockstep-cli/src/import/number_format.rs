@@ -132,13 +132,26 @@ pub(super) fn classify_decimal_format(section: &Section) -> Option<FormatKind> {
     (is_decimal && has_letters).then(|| classify_format(&prefix, &suffix, false, true))?
 }
 
-/// Returns the text that `section` shows instead of `number`, which is empty if it hides the number.
-pub(super) fn find_replacement_text(number: f64, section: &Section) -> Option<String> {
+/// Returns the text that `format_code` shows instead of `number`, which is empty if it hides the
+/// number. `section` is the one that formats `number`.
+pub(super) fn find_replacement_text(
+    number: f64,
+    section: &Section,
+    format_code: &str,
+) -> Option<String> {
     if section.has_digits() && (number != 0.0 || section.tokens.contains(&Token::RequiredDigit)) {
         return None;
     }
+    let is_filler = |character: char| character.is_whitespace() || "-–—.,".contains(character);
     let text = section.format_number(number);
-    let word = text.trim_matches(|character| " -–—.,".contains(character));
+    let mut word = text.trim_matches(is_filler);
+    // The text around the digits of a positive number is its currency or unit.
+    let positive_section = select_number_section(1.0, format_code);
+    for affix in positive_section.get_affixes().iter().filter(|_| positive_section.has_digits()) {
+        let unit = affix.trim_matches(is_filler);
+        let rest = word.strip_prefix(unit).or(word.strip_suffix(unit));
+        word = rest.unwrap_or(word).trim_matches(is_filler);
+    }
     let is_blank = word.is_empty() || is_currency(word);
     let is_accounting_zero = number == 0.0 && is_blank && text.contains(['-', '–', '—']);
     if is_accounting_zero || word.replace(',', ".").parse() == Ok(number) {
@@ -146,6 +159,12 @@ pub(super) fn find_replacement_text(number: f64, section: &Section) -> Option<St
     }
     // A zero under `#" kg"` shows only its unit.
     Some(if is_blank || section.has_digits() { String::new() } else { text })
+}
+
+/// Whether `format_code` hides a value that is neither a number nor text, such as a boolean.
+pub(super) fn hides_other_value(format_code: &str) -> bool {
+    format_code.starts_with(";;")
+        || apply_text_format("TRUE", format_code).is_some_and(|text| text.trim().is_empty())
 }
 
 /// Returns the number of required digits, or `None` unless all `tokens` are digits.

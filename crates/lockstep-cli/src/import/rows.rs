@@ -90,6 +90,10 @@ impl Rows {
             charset: source.charset.as_deref(),
             renamed_columns: options.renamed_columns.clone(),
             mixed_attributes: options.mixed_attributes.clone(),
+            locale_attributes: match options.price_list_format {
+                Some(_) => &PriceListFormat::AMOUNT_ATTRIBUTES,
+                None => &[],
+            },
             number_cells: source.sheet.as_ref().map(|sheet| &sheet.number_cells[..]),
             rejected_lines: options.rejected_lines.clone(),
         };
@@ -361,7 +365,13 @@ mod tests {
             |first| amounts.map(|it| format!("id;price:number\nA1;{first}\nA2;{it}\n"));
         let files = amounts.into_iter().flat_map(build_files);
         for file in files.chain(["id;price :number\nA1;5\n".to_owned()]) {
-            let source = Source { bytes: file.clone().into(), format, charset: None, sheet: None };
+            let source = Source {
+                bytes: file.clone().into(),
+                format,
+                charset: None,
+                sheet: None,
+                title: vec![],
+            };
             let rows = Rows::read(&source, &ReadOptions::default()).unwrap();
             if !rows.equals_source() {
                 continue;

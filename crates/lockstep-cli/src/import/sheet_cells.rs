@@ -12,9 +12,10 @@ use super::format_sections::{Section, select_number_section};
 use super::hidden_cells::{HiddenCellMode, HiddenRanges};
 use super::number_format::{
     FormatKind, apply_digit_mask, apply_text_format, classify_decimal_format,
-    find_replacement_text, format_fraction, pad_decimal, pad_negative_integer, resolve_format_code,
+    find_replacement_text, format_fraction, hides_other_value, pad_decimal, pad_negative_integer,
+    resolve_format_code,
 };
-use super::title::{KeyColumn, SAMPLE_ROW_COUNT, SampleRow, describe_title, find_title};
+use super::title::{KeyColumn, SAMPLE_ROW_COUNT, SampleRow, find_title};
 
 /// A spreadsheet keeps 15 digits, and replaces the others by zeros.
 const MIN_INEXACT_INTEGER: f64 = 1e15;
@@ -64,8 +65,8 @@ pub(super) struct SheetCells {
     pub padded_decimals: BTreeMap<(u32, u32), String>,
     /// By row, the digits of each integer id whose format adds decimals.
     pub padded_ids: BTreeMap<u32, String>,
-    /// The result of `describe_title`.
-    pub title_notes: Vec<String>,
+    /// The rows above the header.
+    pub title: Vec<SampleRow>,
     /// The cells whose format hides their value.
     blanked_positions: BTreeSet<(u32, u32)>,
     /// The cells that are blank if the sheet's view hides zeros.
@@ -97,18 +98,17 @@ pub(super) fn read_cells(
         let formula_position =
             find_uncalculated_formula(&mut workbook, &name, first_row, has_placeholders)?;
         if !cells.rows.is_empty() || formula_position.is_some() {
-            let title_notes = title.map(|rows| describe_title(rows, "row"));
-            sheets.push((name, cells, formula_position, title_notes));
+            sheets.push((name, cells, formula_position, title.map(<[_]>::to_vec)));
         }
     }
     ensure!(sheets.len() < 2, "several sheets have data; pass --sheet with one of {names:?}");
-    let Some((name, mut cells, formula_position, title_notes)) = sheets.pop() else {
+    let Some((name, mut cells, formula_position, title)) = sheets.pop() else {
         bail!(
             "found no sheet with data{}; the workbook has {names:?}",
             sheet.map_or(" that is visible".into(), |name| format!(" named `{name}`"))
         );
     };
-    cells.title_notes = title_notes?;
+    cells.title = title?;
     if let Some(position) = formula_position {
         bail!(
             "{} holds a formula whose result is not saved; recalculate and save the workbook in a \
@@ -241,7 +241,7 @@ fn read_values(
                 // The reader sees only the first section, and takes `0.00 EUR` for a date.
                 value = Data::Float(time.as_f64());
             }
-            _ => {}
+            _ => replacement = hides_other_value(format_code).then(String::new),
         }
         if let Data::Float(number) = value {
             if number == 0.0 && !section.is_zero_section {
@@ -254,7 +254,7 @@ fn read_values(
                 };
                 value = Data::DateTime(ExcelDateTime::new(number, kind, is_1904));
             } else {
-                replacement = find_replacement_text(number, &section);
+                replacement = find_replacement_text(number, &section, format_code);
             }
         }
         match replacement {
@@ -277,6 +277,11 @@ fn read_values(
                     cells.rows.entry(row).or_default().insert(column, Data::String(shown_text));
                     continue;
                 }
+            }
+            // The dash of `R-` is the accounting zero, and no part of a code.
+            if number == 0.0 && !shown_text.contains('0') {
+                cells.rows.entry(row).or_default().insert(column, value);
+                continue;
             }
             if let Some(text) = fraction {
                 fractions.push(((row, column), text));
@@ -457,6 +462,8 @@ impl SheetCells {
             let Some(value) = &value else { continue };
             let column = named_columns.first().copied().unwrap_or(start.1);
             row_cells.insert(column, value.clone());
+            self.blanked_positions.remove(&(*row, column));
+            self.zero_positions.remove(&(*row, column));
             self.blanked_positions.extend(is_blanked.then_some((*row, column)));
             self.zero_positions.extend(is_zero.then_some((*row, column)));
             self.padded_decimals.remove(&(*row, column));

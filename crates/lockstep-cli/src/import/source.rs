@@ -12,7 +12,7 @@ use lockstep_ingest::limits::MAX_PAYLOAD_BYTES;
 use lockstep_types::DocumentFormat;
 
 use super::sheet_cells::{CodeColumns, SheetOptions};
-use super::title::{KeyColumn, remove_csv_title};
+use super::title::{KeyColumn, SampleRow, remove_csv_title};
 use super::workbook::{SheetLayout, SheetRejects, convert_sheet_to_csv};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -58,10 +58,11 @@ pub(super) struct Source {
     pub charset: Option<String>,
     /// Set if `bytes` are converted from a workbook.
     pub sheet: Option<Rc<SheetLayout>>,
+    /// The rows above the header, which `bytes` omit.
+    pub title: Vec<SampleRow>,
 }
 
 impl Source {
-    /// Omits a title above the header of a table, and prints its rows.
     pub fn read(path: &Path, options: &SourceOptions, key: KeyColumn) -> Result<Self> {
         let name = path.to_string_lossy().to_lowercase();
         let extension = name.trim_end_matches(".gz").rsplit('.').next().unwrap_or_default();
@@ -93,27 +94,23 @@ impl Source {
             FileFormat::Xlsx => {
                 let mut sheet_options = options.sheet_options.clone();
                 sheet_options.key = key;
-                let source = Self::convert_sheet(
+                return Self::convert_sheet(
                     select_csv_format(Some(b',')),
                     bytes.into(),
                     sheet_options,
                     CodeColumns::default(),
                     &SheetRejects::default(),
-                )?;
-                let notes = source.sheet.iter().flat_map(|sheet| &sheet.title_notes);
-                notes.for_each(|note| println!("{note}"));
-                return Ok(source);
+                );
             }
         };
         let charset = options.encoding.clone();
         if let DocumentFormat::Csv { delimiter } | DocumentFormat::StrictCsv { delimiter } = format
-            && let Some((bytes, notes)) =
+            && let Some((bytes, title)) =
                 remove_csv_title(&bytes, charset.as_deref(), delimiter, &key)?
         {
-            notes.iter().for_each(|note| println!("{note}"));
-            return Ok(Self { bytes: bytes.into(), format, charset: None, sheet: None });
+            return Ok(Self { bytes: bytes.into(), format, charset: None, sheet: None, title });
         }
-        Ok(Self { bytes: bytes.into(), format, charset, sheet: None })
+        Ok(Self { bytes: bytes.into(), format, charset, sheet: None, title: Vec::new() })
     }
 
     fn convert_sheet(
@@ -124,7 +121,8 @@ impl Source {
         rejects: &SheetRejects,
     ) -> Result<Self> {
         let (csv, layout) = convert_sheet_to_csv(workbook, options, code_columns, rejects)?;
-        Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)) })
+        let title = layout.title.clone();
+        Ok(Self { bytes: csv.into(), format, charset: None, sheet: Some(Rc::new(layout)), title })
     }
 
     /// Returns a source in which the rows at `lines` do not decide the type of a workbook's column.

@@ -1,19 +1,26 @@
 //! Finds the header of a table below a title.
 //!
-//! The header is the first row that names the primary key. The file is refused if a row above it
-//! may be a record, or if a row below it may be the header instead.
+//! The header is the first row that names the primary key. A row of a title has one value or begins
+//! with a label, and has no id of a stored document. The file is refused if another row precedes
+//! the header, or if the key is inferred and a row below it may be the header instead.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
-use lockstep_ingest::document::{infer_primary_key, normalize_attribute_name};
+use anyhow::{Result, bail, ensure};
+use lockstep_ingest::document::{
+    infer_primary_key, is_valid_document_id, normalize_attribute_name,
+};
 use lockstep_ingest::payload::{CharsetDecoder, split_type_suffix};
+
+use super::stored_index::{PAGE_LENGTH, StoredIndex};
 
 /// The header is among this many rows with a value.
 pub(super) const SAMPLE_ROW_COUNT: usize = 100;
 
 /// Limits the text in which each delimiter is tried.
 const MAX_SAMPLE_BYTES: usize = 1 << 20;
+
+const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -24,36 +31,31 @@ pub(super) struct KeyColumn {
     pub primary_key: Option<String>,
     /// The pairs of `--map`.
     pub mappings: Vec<(String, String)>,
+    /// Whether only the rows of stored documents are imported.
+    pub skips_creation: bool,
 }
 
 impl KeyColumn {
-    /// Returns the normalized name of the first of `cells` that can be the key's column.
-    fn find_name(&self, cells: &[String]) -> Option<String> {
-        cells.iter().find_map(|label| {
+    /// Returns the index of the first of `cells` that can name the key.
+    fn find_column(&self, cells: &[String]) -> Option<usize> {
+        cells.iter().position(|label| {
             let name = split_type_suffix(label.trim()).0;
             let mapping = self.mappings.iter().find(|(it, _)| split_type_suffix(it).0 == name);
             let attribute = mapping.map_or(name, |(_, label)| split_type_suffix(label).0);
-            let is_key = match &self.primary_key {
+            match &self.primary_key {
                 Some(key) => normalize_attribute_name(key) == normalize_attribute_name(attribute),
                 None => infer_primary_key(&serde_json::json!({attribute: 0}).to_string()).is_ok(),
-            };
-            is_key.then(|| normalize_attribute_name(name))
+            }
         })
     }
 }
 
 /// A row with a value.
+#[derive(Clone)]
 pub(super) struct SampleRow {
     /// The line or the row of a sheet, from 1.
     pub number: usize,
     pub cells: Vec<String>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum CellKind {
-    Empty,
-    Text,
-    TextWithDigit,
 }
 
 impl SampleRow {
@@ -65,31 +67,60 @@ impl SampleRow {
         self.cells.iter().map(|cell| cell.trim()).filter(|cell| !cell.is_empty())
     }
 
-    fn classify_cell(&self, column: usize) -> CellKind {
-        match self.cells.get(column).map_or("", |cell| cell.trim()) {
-            "" => CellKind::Empty,
-            text if text.contains(char::is_numeric) => CellKind::TextWithDigit,
-            _ => CellKind::Text,
+    fn get_cell(&self, column: usize) -> &str {
+        self.cells.get(column).map_or("", |cell| cell.trim())
+    }
+
+    /// Returns the values. A single one is split at each delimiter that no space follows, because
+    /// it may be a record of a table with that delimiter.
+    fn split_values(&self) -> Vec<&str> {
+        let values = Vec::from_iter(self.iterate_values());
+        let [text] = values[..] else { return values };
+        let parts = Vec::from_iter(text.split(DELIMITERS));
+        match parts.iter().skip(1).all(|part| part.starts_with(' ')) {
+            true => values,
+            false => parts.into_iter().map(str::trim).filter(|part| !part.is_empty()).collect(),
         }
     }
 }
 
-/// Returns a test of whether a row has a value in each column in which most `records` have one, and
-/// a digit where most have one.
-fn create_record_test(records: &[SampleRow]) -> impl Fn(&SampleRow) -> bool {
-    let column_count = records.iter().map(|row| row.cells.len()).max().unwrap_or(0);
-    let kinds = Vec::from_iter((0..column_count).map(|column| {
-        let mut kinds = Vec::from_iter(records.iter().map(|row| row.classify_cell(column)));
-        *kinds.select_nth_unstable(records.len() / 2).1
-    }));
-    move |row| kinds.iter().enumerate().all(|(column, kind)| row.classify_cell(column) >= *kind)
+fn has_digit(text: &str) -> bool {
+    text.contains(char::is_numeric)
 }
 
-/// Returns the index of the first row that names the key. A row of one cell, such as `Prices by
+/// Whether `text` begins with a line such as `Valid from` or `Date:`.
+fn is_label(text: &str) -> bool {
+    let line = text.split(['\r', '\n']).next().unwrap_or(text);
+    !has_digit(line) && (line.contains(char::is_whitespace) || line.ends_with(':'))
+}
+
+/// Returns the first row that may be a record above the header `rows[index]`, whose key is in `column`.
+fn find_possible_record<'a>(
+    rows: &'a [SampleRow],
+    index: usize,
+    column: usize,
+    key: &KeyColumn,
+) -> Option<&'a SampleRow> {
+    let has_labels_as_ids = rows[index + 1..].iter().any(|row| is_label(row.get_cell(column)));
+    let has_one_column = rows[index].iterate_values().nth(1).is_none();
+    // `check_title_ids` decides the rest of an update, but a sheet may show other digits than a cell holds.
+    let may_be_id = |text: &str| match key.skips_creation {
+        true => has_digit(text) && !is_label(text),
+        false => !text.is_empty() && (has_labels_as_ids || !is_label(text)),
+    };
+    rows[..index].iter().find(|row| match row.split_values()[..] {
+        [] => false,
+        [_] if !has_one_column => false,
+        [first, ..] => may_be_id(first) || may_be_id(row.get_cell(column)),
+    })
+}
+
+/// Returns the index of the first row that names the key, and the key's column. A row of one cell, such as `Prices by
 /// part ID`, counts only if no other does.
-fn find_header(rows: &[SampleRow], key: &KeyColumn) -> Option<usize> {
-    let candidates = (0..rows.len()).filter(|&index| key.find_name(&rows[index].cells).is_some());
-    candidates.min_by_key(|&index| rows[index].iterate_values().nth(1).is_none())
+fn find_header(rows: &[SampleRow], key: &KeyColumn) -> Option<(usize, usize)> {
+    let candidates =
+        (0..rows.len()).filter_map(|index| Some((index, key.find_column(&rows[index].cells)?)));
+    candidates.min_by_key(|&(index, _)| rows[index].iterate_values().nth(1).is_none())
 }
 
 /// Returns the rows of `rows` that precede the header. `unit` is `line` or `row`.
@@ -98,50 +129,88 @@ pub(super) fn find_title<'a>(
     key: &KeyColumn,
     unit: &str,
 ) -> Result<&'a [SampleRow]> {
-    let Some(index) = find_header(rows, key) else { return Ok(&[]) };
-    let (title, header, records) = (&rows[..index], &rows[index], &rows[index + 1..]);
-    let (is_record, name) = (create_record_test(records), key.find_name(&header.cells));
-    // As `A1;Badge ID` is, below a header that does not name the key.
-    let has_digit = header.cells.iter().any(|cell| cell.contains(char::is_numeric));
-    if key.primary_key.is_none() && has_digit && is_record(header) {
-        return Ok(&[]);
+    let Some((index, column)) = find_header(rows, key) else { return Ok(&[]) };
+    if key.primary_key.is_none() {
+        check_inferred_header(rows, index, column, key, unit)?;
     }
-    if let Some(row) = title.iter().find(|row| is_record(row)) {
+    if let Some(row) = find_possible_record(rows, index, column, key) {
         bail!(
             "nothing was imported, because {unit} {} is either a title above the header in {unit} \
              {}, or a record (remove it, or move the header above it)",
             row.number,
-            header.number
+            rows[index].number
         );
     }
-    for row in records {
-        let other_name = key.find_name(&row.cells).filter(|it| Some(it) != name.as_ref());
-        if other_name.is_some()
-            && row.iterate_values().count() >= header.iterate_values().count()
-            && !is_record(row)
-        {
-            bail!(
-                "nothing was imported, because either {unit} {} or {unit} {} can be the header \
-                 (pass --primary-key, or remove any title above the header)",
-                header.number,
-                row.number
+    Ok(&rows[..index])
+}
+
+/// Fails if `rows[index]` may be no header. Any cell that ends in `ID` names an inferred key, also in
+/// a title or a record.
+fn check_inferred_header(
+    rows: &[SampleRow],
+    index: usize,
+    column: usize,
+    key: &KeyColumn,
+    unit: &str,
+) -> Result<()> {
+    let (header, records) = (&rows[index], &rows[index + 1..]);
+    let has_only_names = |row: &SampleRow| !row.iterate_values().any(has_digit);
+    let other_header = if index == 0 {
+        let is_header_below_title = |other_index: usize, row: &SampleRow| {
+            let Some(other_column) = key.find_column(&row.cells) else { return false };
+            has_only_names(row)
+                && row.get_cell(other_column) != header.get_cell(column)
+                && row.iterate_values().count() >= header.iterate_values().count()
+                && find_possible_record(rows, other_index, other_column, key).is_none()
+        };
+        (1..).zip(records).find(|(index, row)| is_header_below_title(*index, row)).map(|it| it.1)
+    } else {
+        let is_uncertain = records.is_empty() || !has_only_names(header);
+        let other_row = records.iter().find(|row| !has_digit(row.get_cell(column)));
+        other_row.or(is_uncertain.then_some(&rows[0]))
+    };
+    let Some(row) = other_header else { return Ok(()) };
+    bail!(
+        "nothing was imported, because either {unit} {} or {unit} {} can be the header (pass \
+         --primary-key, or remove any title above the header)",
+        header.number.min(row.number),
+        header.number.max(row.number)
+    )
+}
+
+/// Fails if a row of `title` has the id of a document of `index`, which the import would leave
+/// outdated or delete.
+pub(super) async fn check_title_ids(
+    title: &[SampleRow],
+    index: &StoredIndex<'_>,
+    unit: &str,
+) -> Result<()> {
+    let mut row_numbers = BTreeMap::new();
+    for row in title.iter().rev() {
+        let values = row.iterate_values().chain(row.split_values());
+        let ids = values.filter(|value| is_valid_document_id(value));
+        row_numbers.extend(ids.map(|id| (id.to_owned(), row.number)));
+    }
+    for ids in Vec::from_iter(row_numbers.keys()).chunks(PAGE_LENGTH) {
+        let documents = index.fetch_by_ids(ids, &[]).await?;
+        for &id in ids {
+            ensure!(
+                !documents.contains_key(id),
+                "nothing was imported, because {unit} {} is either a title above the header, or \
+                 the record of the document `{id}` (remove it, or move the header above it)",
+                row_numbers[id]
             );
         }
     }
-    Ok(title)
+    Ok(())
 }
 
-/// Returns a line of output for each row of `title`.
-pub(super) fn describe_title(title: &[SampleRow], unit: &str) -> Vec<String> {
-    let describe_row = |row: &SampleRow| {
+pub(super) fn print_title(title: &[SampleRow], unit: &str) {
+    for row in title {
         let text = Vec::from_iter(row.iterate_values().flat_map(str::split_whitespace)).join(" ");
-        format!(
-            "Skipped {unit} {} above the header: {:.100}",
-            row.number,
-            text.replace(char::is_control, "")
-        )
-    };
-    title.iter().map(describe_row).collect()
+        let text = text.replace(char::is_control, "");
+        println!("Skipped {unit} {} above the header: {text:.100}", row.number);
+    }
 }
 
 /// Returns the first rows of `text`, and the offset of each by its line.
@@ -175,13 +244,13 @@ fn count_line_breaks(text: &[u8]) -> usize {
 }
 
 /// If the CSV file in `bytes` has a title, returns the file with empty lines in its place, and the
-/// result of `describe_title`. A decoded file begins with a byte order mark.
+/// rows of the title. A decoded file begins with a byte order mark.
 pub(super) fn remove_csv_title(
     bytes: &[u8],
     charset: Option<&str>,
     delimiter: Option<u8>,
     key: &KeyColumn,
-) -> Result<Option<(Vec<u8>, Vec<String>)>> {
+) -> Result<Option<(Vec<u8>, Vec<SampleRow>)>> {
     let is_decoded = CharsetDecoder::is_required(charset, bytes);
     let decode_prefix = |length: usize| {
         let (prefix, mut decoder) = (&bytes[..length], CharsetDecoder::new(charset)?);
@@ -192,11 +261,11 @@ pub(super) fn remove_csv_title(
         [b's', b'e', b'p', b'=', byte, b'\r' | b'\n', ..] => (5, delimiter.or(Some(byte))),
         _ => (0, delimiter),
     };
-    let delimiters = delimiter.map_or(b",;\t|".to_vec(), |byte| vec![byte]);
+    let delimiters = delimiter.map_or(DELIMITERS.map(|it| it as u8).to_vec(), |byte| vec![byte]);
     let samples = delimiters.into_iter().map(|byte| read_sample(&sample[start..], byte));
     let best_sample = samples
         .filter_map(|(rows, offsets)| {
-            let header = &rows[find_header(&rows, key)?];
+            let header = &rows[find_header(&rows, key)?.0];
             let cell_count = header.iterate_values().count();
             let rank = (cell_count == 1, header.number, std::cmp::Reverse(header.cells.len()));
             Some((rank, start + offsets[&header.number], rows))
@@ -211,5 +280,5 @@ pub(super) fn remove_csv_title(
         (decode_prefix(bytes.len())?, if is_decoded { BYTE_ORDER_MARK } else { b"" });
     let empty_lines = b"\n".repeat(count_line_breaks(&text[start..end]));
     let bytes = [mark, &text[..start], &empty_lines, &text[end..]].concat();
-    Ok(Some((bytes, describe_title(title, "line"))))
+    Ok(Some((bytes, title.to_vec())))
 }

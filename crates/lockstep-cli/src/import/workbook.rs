@@ -9,6 +9,7 @@ use lockstep_ingest::document::parse_number_spelling;
 use lockstep_ingest::payload::split_type_suffix;
 
 use super::sheet_cells::{CodeColumns, SheetCells, SheetOptions, format_cell, read_cells};
+use super::title::SampleRow;
 
 /// What the CSV text of a sheet does not tell. Rows count from 1.
 #[derive(Default)]
@@ -28,8 +29,8 @@ pub(super) struct SheetLayout {
     pub code_columns: CodeColumns,
     /// [`SheetCells::padded_ids`].
     pub padded_ids: BTreeMap<u32, String>,
-    /// [`SheetCells::title_notes`].
-    pub title_notes: Vec<String>,
+    /// [`SheetCells::title`].
+    pub title: Vec<SampleRow>,
     /// [`SheetCells::formatted_columns`], each with its header cell.
     formatted_columns: Vec<(u32, String, Option<String>)>,
 }
@@ -173,7 +174,7 @@ pub(super) fn convert_sheet_to_csv(
         formatted_columns,
         mut padded_decimals,
         padded_ids,
-        title_notes,
+        title,
         ..
     } = read_cells(&workbook, &options, &code_columns)?;
     let formatted_columns =
@@ -190,7 +191,7 @@ pub(super) fn convert_sheet_to_csv(
             workbook,
             options,
             code_columns,
-            title_notes,
+            title,
             formatted_columns,
             ..Default::default()
         },

@@ -21,6 +21,8 @@ pub struct RowOptions<'a> {
     pub renamed_columns: BTreeMap<String, String>,
     /// The typed columns, by their new names, in which a cell of another type stays text.
     pub mixed_attributes: BTreeSet<String>,
+    /// The number columns, by their new names, whose decimal mark shows the locale of the file.
+    pub locale_attributes: &'a [&'a str],
     /// For CSV converted from a workbook: for each line, whether each column has a number cell.
     pub number_cells: Option<&'a [Vec<bool>]>,
     /// The first lines of rows that are not imported. Their decimal marks can make a number of
@@ -37,6 +39,7 @@ impl RowOptions<'_> {
             charset: None,
             renamed_columns: BTreeMap::new(),
             mixed_attributes: BTreeSet::new(),
+            locale_attributes: &[],
             number_cells: None,
             rejected_lines: BTreeSet::new(),
         }
@@ -193,6 +196,9 @@ fn split_records(
         record.split_error = Some(Box::new(SyntaxError::new(record.range.start, cause)));
     }
     let mut header = splitter.into_csv_header();
-    header.iter_mut().for_each(|header| header.allow_text(&options.mixed_attributes));
+    if let Some(header) = &mut header {
+        header.allow_text(&options.mixed_attributes);
+        header.set_locale_columns(options.locale_attributes);
+    }
     Ok((records, header))
 }

@@ -111,7 +111,13 @@ async fn a_mapping_keeps_the_checks_of_the_header() -> Result<()> {
     let flags = "--index new --map Article=id";
     shop.assert_refused("Article;name\nA1;Pad\nArticle;name\n", flags, "repeats the header")
         .await?;
-    shop.assert_refused("Price list\nPart;name\nA1;Pad\n", flags, "title above").await?;
+    // Only the mapping makes line 2 the header.
+    let cause = "line 1 is either a title above the header in line 2";
+    shop.assert_refused("A0;Disc\nArticle;name\nA1;Pad\n", flags, cause).await?;
+    let titled = "Price list\nArticle;name\nA1;Pad\n";
+    shop.assert_refused(titled, "--index new", "title above").await?;
+    shop.import("a.csv", titled, "--index titled --map Article=id").await?;
+    assert_eq!(shop.list_documents("titled").await?, json!([{"id": "A1", "name": "Pad"}]));
     let settings = json!({"filterableAttributes": ["brand"]});
     shop.client.run_task(Method::PATCH, "/indexes/new/settings", &settings).await?;
     let other_case = format!("{flags} --map Marke=Brand");

@@ -140,11 +140,34 @@ async fn a_zero_that_the_sheet_does_not_show_is_no_price() -> Result<()> {
     shop.import("a.xlsx", &workbook, FLAGS).await?;
     assert_eq!(shop.list_values("new", "price").await?, json!(["on request", "35"]));
     let accounting = r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)"#;
-    for format_code in [accounting, r"#,##0\ [$€-407];;\-\ [$€-407]", r#"0.00;;"0.00""#, "0;;0"]
-    {
+    for format_code in [
+        accounting,
+        r"#,##0\ [$€-407];;\-\ [$€-407]",
+        r#"0.00;;"0.00""#,
+        "0;;0",
+        r#"_-* #,##0\ "Ft"_-;\-* #,##0\ "Ft"_-;_-* "-"\ "Ft"_-;_-@_-"#,
+        r#"_-"R"* #,##0.00_-;\-"R"* #,##0.00_-;_-"R"* "-"??_-;_-@_-"#,
+        r#""Fr." #,##0.00;;"Fr." "-"??"#,
+        r#"0.0%;-0.0%;"-"%"#,
+    ] {
         shop.import("a.xlsx", build_prices(format_code)?, FLAGS).await?;
         assert_eq!(shop.list_values("new", "price").await?, json!([0, 35]), "{format_code}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_boolean_can_be_hidden_and_a_covered_cell_hides_nothing() -> Result<()> {
+    let (shop, format) = (Shop::start().await?, Format::new().set_num_format(";;;"));
+    let workbook = build_workbook(|sheet| Ok(sheet.write_with_format(1, 1, true, &format)?))?;
+    shop.assert_file_refused("a.xlsx", &workbook, FLAGS, "first in row 2 column 2").await?;
+    let merged = replace_in_parts(
+        &build_formatted_workbook(1, "0.00;;", [5.0, 0.0])?,
+        "</sheetData>",
+        r#"</sheetData><mergeCells><mergeCell ref="B2:B3"/></mergeCells>"#,
+    )?;
+    shop.import("a.xlsx", merged, FLAGS).await?;
+    assert_eq!(shop.list_values("new", "price").await?, json!([5, 5]));
     Ok(())
 }
 

@@ -16,7 +16,7 @@ async fn a_title_changes_no_document() -> Result<()> {
         "Price list 2027, February\n\n",
         "\"Northern Parts\n1 Main St.; Leeds\";;Page 1\n",
         "sep=;\nPrices by part ID\n",
-        "Teil;Name;Preis\n",
+        "Date:;2027-02-01\n",
     ];
     for (index, title) in titles.into_iter().enumerate() {
         let file = format!("{title}{TABLE}");
@@ -48,6 +48,56 @@ async fn a_title_that_may_be_a_record_or_the_header_is_refused() -> Result<()> {
     shop.import("a.csv", "id;name\nA3;Badge ID\nA4;Pad\n", "--index other").await?;
     assert_eq!(shop.list_values("new", "id").await?, json!(["A1", "A2"]));
     assert_eq!(shop.list_values("other", "id").await?, json!(["A3", "A4"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_record_is_skipped_as_a_title() -> Result<()> {
+    let (shop, cause) = (Shop::start().await?, "line 1 is either a title");
+    shop.store_documents("parts", json!([{"id": "Wiper blade", "price": 1}])).await?;
+    for rows in [
+        "B1;;34,90",
+        "B1;Turbo;POA",
+        "WIPER;;5",
+        "Article;Price\nB1;34,90\n",
+        "Article;Price;Name\nB1;34,90;Turbo\n",
+        "B1,Turbo,34.90",
+    ] {
+        for flags in ["--index parts --delete-missing", "--index new"] {
+            shop.assert_refused(&format!("{rows}\n{TABLE}"), flags, cause).await?;
+        }
+    }
+    for rows in ["Wiper blade;;5", "Wiper blade", "Front left;Wiper blade"] {
+        for flags in ["--index parts --delete-missing", "--index parts --update"] {
+            let cause = "the record of the document `Wiper blade`";
+            shop.assert_refused(&format!("{rows}\n{TABLE}"), flags, cause).await?;
+        }
+    }
+    shop.import("a.csv", format!("Teil;Name;Preis\n{TABLE}"), "--index parts --update").await?;
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the record is skipped")]
+async fn a_new_record_whose_id_has_the_form_of_a_label_is_no_title() {
+    let (shop, file) = (Shop::start().await.unwrap(), format!("Wiper blade;;5\n{TABLE}"));
+    assert!(shop.import("a.csv", file, "--index new").await.is_err(), "the record is skipped");
+}
+
+#[tokio::test]
+async fn a_cell_that_ends_in_id_makes_no_header() -> Result<()> {
+    let shop = Shop::start().await?;
+    for rows in [
+        "Price list;;\nVAT ID;DE123456;Page 1\nsku;name;fits",
+        "Northern Parts;;\nCustomer ID;Southern;Winter\nPart ID;name;fits",
+        "sku;name;fits\nA1;Hose 8 mm ID;Universal",
+    ] {
+        let file = format!("{rows}\nA2;Pad;Golf 4\nA3;Disc;Golf 5\n");
+        shop.assert_refused(&file, "--index new", "can be the header (pass --primary-key").await?;
+    }
+    let file = "id,name,origin\nA1,Pad 12,DE\nA2,Wiper,ID\nHOSE,Hose ID,CN\nA3,Disc 300,CN\n";
+    shop.import("a.csv", file, "--index new").await?;
+    assert_eq!(shop.list_values("new", "id").await?, json!(["A1", "A2", "HOSE", "A3"]));
     Ok(())
 }
 

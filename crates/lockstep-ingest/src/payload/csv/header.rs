@@ -42,6 +42,8 @@ pub(super) struct Column {
     pub(super) column_type: ColumnType,
     /// Whether a cell that does not have `column_type` is a string instead of an error.
     pub(super) allows_text: bool,
+    /// Whether a decimal mark in this column also shows the separator of thousands in the others.
+    pub(super) shows_locale: bool,
     pub(super) decimal_marks: DecimalMarks,
 }
 
@@ -58,6 +60,8 @@ pub(in crate::payload) struct CsvHeader {
     pub(super) has_decimal_point: bool,
     /// Whether a cell of a string column is an amount with a decimal comma.
     pub(super) has_text_decimal_comma: bool,
+    /// Whether a cell of any column proves the separator of thousands, as `1,049.50` does.
+    pub(super) has_digit_groups: bool,
     /// Whether the rules of version 2 may give other documents for a payload that `rules` accept.
     pub differs_in_version_2: bool,
 }
@@ -99,6 +103,7 @@ impl CsvHeader {
                 key,
                 column_type,
                 allows_text: false,
+                shows_locale: false,
                 decimal_marks: DecimalMarks::default(),
             });
         }
@@ -111,6 +116,7 @@ impl CsvHeader {
             has_decimal_comma: false,
             has_decimal_point: false,
             has_text_decimal_comma: false,
+            has_digit_groups: false,
             differs_in_version_2,
         })
     }
@@ -118,6 +124,12 @@ impl CsvHeader {
     pub fn allow_text(&mut self, names: &BTreeSet<String>) {
         for column in &mut self.columns {
             column.allows_text = names.contains(split_type_suffix(&column.label).0);
+        }
+    }
+
+    pub fn set_locale_columns(&mut self, names: &[&str]) {
+        for column in &mut self.columns {
+            column.shows_locale = names.contains(&split_type_suffix(&column.label).0);
         }
     }
 
@@ -153,6 +165,7 @@ impl CsvHeader {
             has_decimal_comma: false,
             has_decimal_point: false,
             has_text_decimal_comma: false,
+            has_digit_groups: false,
             ..self.clone()
         };
         header.columns.iter_mut().for_each(|column| column.decimal_marks = DecimalMarks::default());
@@ -165,9 +178,14 @@ impl CsvHeader {
         if parser.get_cell_count() != self.columns.len() {
             return;
         }
-        let reads_text = !matches!(self.rules, CsvRules::Version2 | CsvRules::Workbook)
-            && self.delimiter == b','
-            && !self.has_decimal_point;
+        let reads_text = !self.has_text_decimal_comma
+            && match self.rules {
+                CsvRules::Version2 => false,
+                CsvRules::Version3 | CsvRules::Version4 => {
+                    self.delimiter == b',' && !self.has_decimal_point
+                }
+                CsvRules::Version5 | CsvRules::Workbook => true,
+            };
         let pairs = self.columns.iter_mut().zip(parser.iterate_cell_bytes());
         for (position, (column, cell)) in pairs.enumerate() {
             self.has_text_decimal_comma |=
@@ -188,6 +206,10 @@ impl CsvHeader {
                     *has_comma |= mark == DecimalMark::Comma;
                     self.has_decimal_comma |= *has_comma;
                     self.has_decimal_point |= *has_point;
+                    let separator = if mark == DecimalMark::Point { b',' } else { b'.' };
+                    self.has_digit_groups |= cell.array_windows().any(|&[before, byte, after]| {
+                        byte == separator && before.is_ascii_digit() && after.is_ascii_digit()
+                    });
                 }
                 spelling @ Some(_) => {
                     self.differs_in_version_2 |= spelling != CsvRules::Version2.parse_number(text);
@@ -210,6 +232,15 @@ impl CsvHeader {
         !self.has_decimal_comma && (is_point_format || self.has_decimal_point)
     }
 
+    /// Whether the decimal mark of another column shows that the other separator groups thousands.
+    /// A mark alone does not: an engine size is `1.6` in a file with decimal commas too.
+    fn has_known_locale(&self) -> bool {
+        let shows_locale = |Column { shows_locale, decimal_marks: marks, .. }: &Column| {
+            *shows_locale && (marks.has_point || marks.has_comma)
+        };
+        self.has_digit_groups || self.columns.iter().any(shows_locale)
+    }
+
     /// Returns the decimal mark of the ambiguous `text` in a column with `marks`, if it is known.
     pub(super) fn select_decimal_mark(
         &self,
@@ -225,13 +256,11 @@ impl CsvHeader {
             // A program writes this spelling in any locale.
             _ if is_json_number(text.trim()) => has_point |= self.has_default_point(),
             // Another column can show that a separator groups thousands, but not that `150.000 ₫` is 150.
+            _ if has_point || has_comma || !self.has_known_locale() => {}
             _ if text.contains(',') => {
-                has_point |= self.has_decimal_point && !self.has_decimal_comma
+                has_point = !self.has_decimal_comma && !self.has_text_decimal_comma
             }
-            _ => {
-                has_comma |=
-                    self.has_decimal_comma && !self.has_decimal_point && !has_point_currency(text);
-            }
+            _ => has_comma = !self.has_decimal_point && !has_point_currency(text),
         }
         match (has_point, has_comma) {
             (true, false) => Some(DecimalMark::Point),

@@ -5,9 +5,9 @@
 //!
 //! | The file has | First reading | Second reading |
 //! | --- | --- | --- |
-//! | A quoted cell whose lines each have enough delimiters for a row, unless it is prose. Prose has a space after each delimiter, unlike the rest of its row | One cell | Rows with a stray quote, an inch mark or a ditto mark |
+//! | A quoted cell whose lines each have enough delimiters for a row, unless it is prose that ends in no digit or delimiter. Prose has a space after each delimiter, unlike the rest of its row | One cell | Rows with a stray quote, an inch mark or a ditto mark |
 //! | An unpaired closing quote, as in `Type A"`, below a quoted cell of its column that ends in a digit | Rows | One cell with an unescaped inch mark |
-//! | A row whose id is the name of a column, or whose other cells are the names in another order | A document | The header of a second table |
+//! | A row without a digit that has the name of one column in another, or whose id is the name of the primary key | A document | The header of a second table |
 //! | A cell such as `="00123"` | That text | The formula for `00123` |
 //! | With `deleteMissing`, a last row without a line break | A complete feed | A truncated one |
 //! | A last row of column sums, whose id has a word such as `Total` or is the only one with a space | A document | Totals |
@@ -51,8 +51,8 @@ pub enum CsvRules {
     Version3,
     /// Version 3 without `legacy_checks`.
     Version4,
-    /// Other columns can make `1,500` and `1.500 €` thousands, and never a fraction. A repeated
-    /// header may have another spelling.
+    /// Digit groups in other columns can make `1,500` and `1.500 €` thousands, and nothing there
+    /// makes them a fraction. A repeated header may have another spelling.
     Version5,
     /// The newest version for a converted sheet, whose delimiter and quotes do not come from its author.
     Workbook,

@@ -68,7 +68,7 @@ fn is_line_break(byte: &u8) -> bool {
 }
 
 /// Whether the quotes around `cell` may be text in two rows: each of its lines has enough
-/// delimiters for a row, and it ends in a possible ditto mark or is no prose.
+/// delimiters for a row, and it ends in a possible inch or ditto mark or is no prose.
 fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
     let (delimiter, column_count) = (parser.delimiter, parser.get_cell_count());
     let Some(first_length) = memchr::memchr2(b'\r', b'\n', cell) else { return false };
@@ -80,17 +80,19 @@ fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
             .chain([&cell[last_start..]]),
     );
     let count_delimiters = |line: &[u8]| memchr::memchr_iter(delimiter, line).count();
-    // Prose has a space after each delimiter, unlike the header and the row around it. It may also
-    // have a line break there, if the delimiters of its last line tell it from a row.
-    let is_prose = || {
-        let has_gap = |offset: usize| match cell[offset + 1..] {
-            [b' ', ..] => true,
-            [b'\r' | b'\n', ref rest @ ..] => column > 0 && !rest.iter().all(is_line_break),
-            _ => false,
+    // Prose has a space after each delimiter, unlike the header and the row around it. Two lines
+    // without a digit, and so without an amount, are prose in any row.
+    let is_prose = |line_count: usize| {
+        let has_gaps = |gaps: &[u8]| {
+            let mut offsets = memchr::memchr_iter(delimiter, cell);
+            offsets.all(|offset| cell.get(offset + 1).is_some_and(|byte| gaps.contains(byte)))
         };
-        !parser.skips_space
-            && memchr::memchr_iter(delimiter, cell).all(has_gap)
-            && !parser.iterate_cell_bytes().any(|it| it.starts_with(b" ") && it != cell)
+        let is_spaced_row = parser.skips_space
+            || parser.iterate_cell_bytes().any(|it| it.starts_with(b" ") && it != cell);
+        (!is_spaced_row && has_gaps(b" "))
+            || (line_count == 2
+                && !cell.iter().any(u8::is_ascii_digit)
+                && has_gaps(if column > 0 { b" \r\n" } else { b" " }))
     };
     // As `S,M,L,XL` has. Before an inch mark or below another row, they may be unescaped text.
     let has_surplus_cells = |line: &[u8]| {
@@ -108,9 +110,9 @@ fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
         (has_ditto_mark || count_delimiters(first) >= following_count)
             && inner.iter().all(|line| count_delimiters(line) >= column_count - 1)
             && count_delimiters(last) >= column
-            && (is_boundary(last.iter().rfind(is_significant))
-                || (!is_prose()
-                    && (!inner.is_empty() || ends_with_size(last) || !has_surplus_cells(last))))
+            && (ends_with_size(last)
+                || is_boundary(last.iter().rfind(is_significant))
+                || (!is_prose(lines.len()) && (!inner.is_empty() || !has_surplus_cells(last))))
     };
     are_rows(&lines) || are_rows(&Vec::from_iter(lines.into_iter().filter(|it| !it.is_empty())))
 }

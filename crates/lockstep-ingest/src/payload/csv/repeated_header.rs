@@ -20,7 +20,9 @@ pub(super) struct ColumnNames {
 
 fn normalize_label(label: &str) -> String {
     let label = label.trim_start_matches('\u{feff}').trim_matches('"').trim();
-    normalize_attribute_name(split_type_suffix(label).0)
+    let name = split_type_suffix(label).0;
+    // `-` does not name the unnamed column.
+    Some(normalize_attribute_name(name)).filter(|it| !it.is_empty()).unwrap_or_else(|| name.into())
 }
 
 impl ColumnNames {
@@ -63,7 +65,7 @@ impl ColumnNames {
     }
 
     /// Finds a header that has only some of the names: that of the primary key and one in place of
-    /// the id, or all but the key's in another order.
+    /// the id, or one in another column and no digit outside the names.
     pub fn find_other_header(
         &self,
         parser: &RowParser,
@@ -72,22 +74,22 @@ impl ColumnNames {
     ) -> Option<Ambiguity> {
         let id = parser.iterate_cell_bytes().nth(key_column)?;
         let key_id = self.column_ids[key_column];
-        let iterate_other_pairs = || {
-            let pairs = parser.iterate_cell_bytes().zip(&self.column_ids);
-            let pairs = pairs.filter(move |(_, column_id)| **column_id != key_id);
-            pairs.map(|(cell, column_id)| (self.find_name_id(cell), Some(*column_id)))
-        };
-        let is_header = if id.is_empty() {
-            false
-        } else if self.find_name_id(id).is_some() {
-            self.iterate_name_ids(parser).any(|it| it == Some(key_id))
+        let has_key_name = || {
+            self.find_name_id(id).is_some()
+                && self.iterate_name_ids(parser).any(|it| it == Some(key_id))
                 && !self.is_repeated_by(parser)
-        } else {
-            !id.iter().any(u8::is_ascii_digit)
-                && iterate_other_pairs().all(|(actual, _)| actual.is_some())
-                && iterate_other_pairs().filter(|(actual, expected)| actual != expected).count() > 1
-                && parser.iterate_cell_bytes().filter(|cell| !cell.is_empty()).count() > 2
         };
+        let may_be_name =
+            |cell: &[u8]| !cell.iter().any(u8::is_ascii_digit) || self.find_name_id(cell).is_some();
+        let is_moved_name = |(cell, column_id): (&[u8], &usize)| {
+            self.find_name_id(cell).is_some_and(|name_id| name_id != *column_id)
+                && !cell.trim_ascii().is_empty()
+        };
+        let is_header = !id.is_empty()
+            && may_be_name(id)
+            && (has_key_name()
+                || (parser.iterate_cell_bytes().all(may_be_name)
+                    && parser.iterate_cell_bytes().zip(&self.column_ids).any(is_moved_name)));
         is_header.then(|| Ambiguity {
             readings: format!(
                 "line {line} is either the document `{:.100}`, or the header of a second table",
