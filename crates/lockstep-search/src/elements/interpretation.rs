@@ -1,17 +1,15 @@
 //! Reads words of a query as the values of an element, such as a year, a make and a model.
 //!
-//! 1. A *mention* is consecutive words that spell a value, or a number within the span of a range. Of
-//!    overlapping ones, the longest stays.
+//! 1. A *mention* is consecutive words that spell a value, or a number that a range may have.
 //! 2. A value is *common* if fewer than half of the documents with it in their title have it in an
-//!    element. It stays text unless no other mention has its field, and some element has it together
-//!    with a mentioned value of the first field. A common value of the first field needs any other.
-//! 3. Two or more mentions that name two fields or ranges become a condition, unless the whole query
-//!    is a part number. Mentions of one field are alternatives.
+//!    element.
+//! 3. A *reading* is two or more mentions with one value for each field. The first that some element
+//!    satisfies becomes the condition, unless the whole query is a part number.
+//! 4. If the mentions contradict every element, the query stays text and requires all its words.
 //!
 //! Each step asks its [`Probe`]s at once, because on a partitioned index that takes a round.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use itertools::Itertools;
 use lockstep_index::columns::normalize_facet_text;
@@ -19,55 +17,28 @@ use lockstep_index::filter::{format_name, format_value};
 use lockstep_index::{ElementAttribute, IndexView, Settings};
 use lockstep_types::ApiError;
 
+use super::readings::{MAX_MENTION_COUNT, Mention, Reading, list_readings, names_two_fields};
 use super::words::{Word, WordSpan, list_spans, list_words, remove_words, split_words};
 use super::{Finding, Probe};
 use crate::SearchRequest;
+
+/// Catalogs write these lower and upper bounds for "none", so they do not make every number a year.
+const PLACEHOLDER_BOUNDS: [i64; 2] = [0, 9999];
+/// A number outside the stored bounds is at most this far from a bound of its element.
+const MAX_BOUND_DISTANCE: i64 = 30;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Interpretation {
     /// The other words.
     pub text: String,
     /// The `appliedFilter`.
-    pub filter: String,
+    pub filter: Option<String>,
+    /// The words name an element that no document has. A hit that lacks one would fit another.
+    pub requires_all_words: bool,
 }
 
 /// Returns one finding for each probe. A coordinator's may be empty placeholders.
 type RunProbes<'r> = &'r mut dyn FnMut(Vec<Probe>) -> Result<Vec<Finding>, ApiError>;
-
-struct Mention {
-    words: Range<usize>,
-    /// By the index of each field or range that has the value, the condition on it.
-    conditions: BTreeMap<usize, String>,
-    /// The values of its fields, without those of ranges.
-    spellings: Vec<String>,
-    is_common: bool,
-}
-
-impl Mention {
-    fn format_condition(&self) -> String {
-        format_alternatives(self.conditions.values())
-    }
-
-    fn has_first_field(&self) -> bool {
-        self.conditions.contains_key(&0) && !self.spellings.is_empty()
-    }
-
-    fn shares_field(&self, other: &Self) -> bool {
-        self.conditions.keys().any(|field| other.conditions.contains_key(field))
-    }
-}
-
-fn format_alternatives<'c>(conditions: impl Iterator<Item = &'c String>) -> String {
-    match &Vec::from_iter(conditions.unique())[..] {
-        [condition] => (*condition).clone(),
-        conditions => format!("({})", conditions.iter().join(" OR ")),
-    }
-}
-
-/// Whether `mentions` are enough for a condition.
-fn names_two_fields(mentions: &[Mention]) -> bool {
-    mentions.len() > 1 && !mentions.iter().flat_map(|it| it.conditions.keys()).all_equal()
-}
 
 /// `false` proves that `request` has no interpretation.
 pub(crate) fn may_interpret(settings: &Settings, request: &SearchRequest) -> bool {
@@ -84,24 +55,47 @@ pub(crate) fn interpret_query(
 ) -> Result<Option<Interpretation>, ApiError> {
     let words = list_words(index, &request.query);
     let (mut is_taken, mut filters) = (vec![false; words.len()], Vec::new());
+    let mut requires_all_words = false;
     for (array, declaration) in &index.settings().element_attributes {
         let reader = ArrayReader { settings: index.settings(), request, array, declaration };
-        let mut mentions = reader.find_mentions(&words, is_taken.clone(), run_probes)?;
-        if !names_two_fields(&mentions) {
+        let mut mentions = reader.find_mentions(&words, &is_taken, run_probes)?;
+        if !names_two_fields(mentions.iter()) {
             continue;
         } else if reader.mark_common_values(&mut mentions, run_probes)? {
             return Ok(None);
         }
-        reader.remove_common_values(&mut mentions, run_probes)?;
-        if names_two_fields(&mentions) {
-            mentions.iter().for_each(|mention| is_taken[mention.words.clone()].fill(true));
-            filters.push(reader.format_filter(&mentions));
+        let readings = list_readings(&mentions, words.len());
+        let selected = reader.select_readings(&words, &readings, run_probes)?;
+        if let Some(first) = selected.first() {
+            first.iterate_words().for_each(|word| is_taken[word] = true);
+            let mut conditions =
+                selected.iter().map(|it| format_conjunction(&it.mentions)).unique();
+            filters.push(reader.format_element(&conditions.join(" OR ")));
+        } else if names_two_fields(mentions.iter().filter(|it| !it.is_optional())) {
+            requires_all_words = true;
         }
     }
-    Ok((!filters.is_empty()).then(|| Interpretation {
+    Ok((!filters.is_empty() || requires_all_words).then(|| Interpretation {
         text: remove_words(&request.query, &words, |index| is_taken[index]),
-        filter: filters.join(" AND "),
+        filter: (!filters.is_empty()).then(|| filters.join(" AND ")),
+        requires_all_words,
     }))
+}
+
+/// Joins the conditions of `mentions` in the order of their fields.
+fn format_conjunction(mentions: &[&Mention]) -> String {
+    let sorted = mentions.iter().sorted_by(|a, b| a.conditions.keys().cmp(b.conditions.keys()));
+    sorted.map(|mention| mention.format_condition()).unique().join(" AND ")
+}
+
+/// Returns the condition that `integer` is near an end of the range `name`, other than a placeholder.
+fn format_proximity_condition(name: &str, bounds: &[String; 2], integer: i64) -> String {
+    let outside = [integer - MAX_BOUND_DISTANCE - 1, integer + MAX_BOUND_DISTANCE + 1];
+    let [lower, upper] = [0, 1].map(|side| {
+        let (name, bound) = (format_name(name), format_name(&bounds[side]));
+        format!("{name} != {} AND {bound} != {}", outside[side], PLACEHOLDER_BOUNDS[side])
+    });
+    format!("(({lower}) OR ({upper}))")
 }
 
 struct ArrayReader<'a> {
@@ -127,15 +121,16 @@ impl ArrayReader<'_> {
             && !self.request.restrictions.excluded.contains(&path)
     }
 
-    /// Returns the mentions among the `words` that are not taken, in the order of the query.
+    /// Returns the mentions among the `words` that are not taken. They may overlap.
     fn find_mentions(
         &self,
         words: &[Word],
-        mut is_taken: Vec<bool>,
+        is_taken: &[bool],
         run_probes: RunProbes,
     ) -> Result<Vec<Mention>, ApiError> {
         let ElementAttribute { query_fields, ranges } = self.declaration;
-        let spans = list_spans(words);
+        let mut spans = list_spans(words);
+        spans.retain(|span| !is_taken[span.words.clone()].contains(&true));
         let keys = Vec::from_iter(spans.iter().map(|span| span.key.clone()));
         let fields =
             Vec::from_iter(query_fields.iter().enumerate().filter(|it| self.is_usable(it.1)));
@@ -153,10 +148,8 @@ impl ArrayReader<'_> {
                 let is_excluded =
                     self.request.restrictions.excluded.contains(&self.format_path(name));
                 if !is_excluded && bounds.iter().all(|bound| self.is_usable(bound)) {
-                    probes.extend(
-                        ["<=", ">="].map(|it| self.create_bound_probe(bounds, it, integer)),
-                    );
-                    numbers.push((number, field, format!("{} = {integer}", format_name(name))));
+                    probes.extend(self.create_bound_probes(bounds, integer));
+                    numbers.push((number, field, name, bounds, integer));
                 }
             }
         }
@@ -169,6 +162,7 @@ impl ArrayReader<'_> {
                 conditions: BTreeMap::new(),
                 spellings: Vec::new(),
                 is_common: false,
+                proximity_condition: None,
             });
             mention.conditions.insert(field, condition);
             mention.spellings.extend(spellings.iter().copied().cloned());
@@ -186,29 +180,38 @@ impl ArrayReader<'_> {
                 add_condition(number, field, condition, &spellings);
             }
         }
-        for ((number, field, condition), pair) in
+        let mut outside_numbers = Vec::new();
+        for ((number, field, name, bounds, integer), pair) in
             numbers.into_iter().zip(findings[fields.len()..].chunks(2))
         {
+            let condition = format!("{} = {integer}", format_name(name));
             if pair.iter().all(Finding::exists) {
                 add_condition(number, field, condition, &[]);
+            } else {
+                outside_numbers.push(Mention {
+                    words: spans[number].words.clone(),
+                    conditions: [(field, condition)].into(),
+                    spellings: Vec::new(),
+                    is_common: false,
+                    proximity_condition: Some(format_proximity_condition(name, bounds, integer)),
+                });
             }
         }
-        let take_words = |mention: &Mention| {
-            let flags = &mut is_taken[mention.words.clone()];
-            (!flags.contains(&true)).then(|| flags.fill(true)).is_some()
-        };
-        Ok(candidates.into_values().filter(take_words).sorted_by_key(|it| it.words.start).collect())
+        Ok(candidates.into_values().chain(outside_numbers).take(MAX_MENTION_COUNT).collect())
     }
 
-    /// Asks whether either of `bounds` compares with `integer` by `operator` in some element.
-    fn create_bound_probe(&self, bounds: &[String; 2], operator: &str, integer: i64) -> Probe {
-        let format_condition = |bound: &String| {
-            format!("{} {operator} {integer}", format_name(&self.format_path(bound)))
+    /// Asks whether some element has one of `bounds` at most `integer`, and whether one at least that.
+    fn create_bound_probes(&self, bounds: &[String; 2], integer: i64) -> [Probe; 2] {
+        let [lowest, highest] = PLACEHOLDER_BOUNDS;
+        let paths =
+            bounds.each_ref().map(|bound| format_name(&self.format_path(bound)).to_string());
+        let format_lower =
+            |path| format!("{path} < {lowest} OR {path} {} TO {integer}", lowest + 1);
+        let format_upper = |path| {
+            format!("{path} {integer} TO {} OR {path} >= {}", highest - 1, integer.max(highest + 1))
         };
-        Probe::Match {
-            path: self.array.into(),
-            filter: bounds.iter().map(format_condition).join(" OR "),
-        }
+        [paths.iter().map(format_lower).join(" OR "), paths.iter().map(format_upper).join(" OR ")]
+            .map(|filter| Probe::Match { path: self.array.into(), filter })
     }
 
     /// Returns whether the whole query is a part number.
@@ -236,54 +239,56 @@ impl ArrayReader<'_> {
         Ok(findings.last().is_some_and(Finding::exists))
     }
 
-    fn remove_common_values(
+    /// Returns the first of `readings` that some element satisfies, and the other such readings of
+    /// its words. Those are usually the words of the very first, so the rest wait for a second round.
+    fn select_readings<'r, 'm>(
         &self,
-        mentions: &mut Vec<Mention>,
+        words: &[Word],
+        readings: &'r [Reading<'m>],
         run_probes: RunProbes,
-    ) -> Result<(), ApiError> {
-        let is_candidate = |mention: &Mention| {
-            !mention.is_common
-                || !mentions.iter().any(|it| !it.is_common && it.shares_field(mention))
-        };
-        let can_confirm = |(common, other): &(usize, usize)| {
-            let (common, other) = (&mentions[*common], &mentions[*other]);
-            common.is_common
-                && !other.spellings.is_empty()
-                && common.conditions.keys().ne(other.conditions.keys())
-                && (common.has_first_field() || other.has_first_field())
-                && [common, other].into_iter().all(is_candidate)
-        };
-        let pairs = (0..mentions.len()).cartesian_product(0..mentions.len());
-        let pairs = Vec::from_iter(pairs.filter(can_confirm));
-        let create_probe = |&(common, other): &(usize, usize)| {
-            let [common, other] = [common, other].map(|it| mentions[it].format_condition());
-            let filter = self.format_element(&format!("{common} AND {other}"));
-            Probe::Match { path: self.array.into(), filter }
-        };
-        if !pairs.is_empty() {
-            let findings = run_probes(pairs.iter().map(create_probe).collect())?;
-            for (&(common, _), _) in pairs.iter().zip(findings).filter(|(_, it)| it.exists()) {
-                // In `chevrolet spark spark plug`, only the first is the model.
-                let is_repeated =
-                    |it: &Mention| !it.is_common && it.shares_field(&mentions[common]);
-                mentions[common].is_common &= mentions.iter().any(is_repeated);
+    ) -> Result<Vec<&'r Reading<'m>>, ApiError> {
+        let batches: (Vec<_>, _) = readings.iter().partition(|it| it.has_same_words(&readings[0]));
+        for mut batch in <[_; 2]>::from(batches).into_iter().filter(|batch| !batch.is_empty()) {
+            let conditions = Vec::from_iter(batch.iter().map(|it| self.list_conditions(words, it)));
+            let probes = conditions.iter().flatten().map(|condition| Probe::Match {
+                path: self.array.into(),
+                filter: self.format_element(condition),
+            });
+            let findings = run_probes(probes.collect())?;
+            let mut answers = findings.iter().map(Finding::exists);
+            let mut results = conditions.iter().map(|conditions| {
+                let answers = Vec::from_iter(answers.by_ref().take(conditions.len()));
+                matches!(answers[..], [true, ..] | [_, true, false])
+            });
+            batch.retain(|_| results.next() == Some(true));
+            if let Some(&first) = batch.first() {
+                batch.retain(|reading| reading.has_same_words(first));
+                return Ok(batch);
             }
         }
-        mentions.retain(|mention| !mention.is_common);
-        Ok(())
+        Ok(Vec::new())
     }
 
-    fn format_filter(&self, mentions: &[Mention]) -> String {
-        // A mention of several fields is a condition by itself.
-        let groups = mentions.iter().into_group_map_by(|mention| {
-            let fields = Vec::from_iter(mention.conditions.keys().copied());
-            (fields, (mention.conditions.len() > 1).then(|| mention.format_condition()))
-        });
-        let mut conditions = groups.into_iter().sorted_by(|left, right| left.0.cmp(&right.0)).map(
-            |(_, mentions)| {
-                format_alternatives(mentions.iter().flat_map(|it| it.conditions.values()))
-            },
-        );
-        self.format_element(&conditions.join(" AND "))
+    /// Lists one or three conditions. `reading` holds if an element satisfies the first, or if one
+    /// satisfies the second and none the third.
+    fn list_conditions(&self, words: &[Word], reading: &Reading) -> Vec<String> {
+        let (Reading { mentions, unfinished }, query) = (reading, &self.request.query);
+        let proximity = mentions.iter().filter_map(|it| it.proximity_condition.clone());
+        let whole = [format_conjunction(mentions)].into_iter().chain(proximity).join(" AND ");
+        let Some(unfinished) = unfinished else { return vec![whole] };
+        // `2005 ford crown v` ends inside a longer value.
+        let suffix = format_value(query[words[unfinished.words.start].bytes.start..].trim_end());
+        let names = self.declaration.query_fields.iter().filter(|name| self.is_usable(name));
+        let mut prefixes = (names.map(|name| format_name(name)))
+            .map(|name| format!("({name} STARTS WITH {suffix} AND {name} != {suffix})"));
+        let mut conditions = vec![format!("{whole} AND ({})", prefixes.join(" OR "))];
+        // `2015 honda ex` may end inside any word. `2003 ford focus` does not if Ford ever had a Focus.
+        let is_text = |word: &usize| !mentions.iter().any(|it| it.words.contains(word));
+        let first_text_word = unfinished.words.clone().find(is_text);
+        if first_text_word.is_some_and(|word| words[word].bytes.end == query.len()) {
+            let values = mentions.iter().copied().filter(|it| it.is_value()).chain([*unfinished]);
+            conditions.extend([whole, format_conjunction(&Vec::from_iter(values))]);
+        }
+        conditions
     }
 }

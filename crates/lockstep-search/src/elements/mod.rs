@@ -7,6 +7,7 @@
 mod interpretation;
 mod probes;
 pub(crate) mod range_facets;
+mod readings;
 mod words;
 
 use std::borrow::Cow;
@@ -17,7 +18,9 @@ use lockstep_types::{ApiError, ErrorCode};
 
 pub(crate) use self::interpretation::{Interpretation, interpret_query, may_interpret};
 pub(crate) use self::probes::{Finding, Probe, run_probes};
-use crate::request::{ExcludedAttributes, FetchRequest, Restrictions, SearchRequest};
+use crate::request::{
+    ExcludedAttributes, FetchRequest, MatchingStrategy, Restrictions, SearchRequest,
+};
 
 const ERROR_CODE: ErrorCode = ErrorCode::InvalidSearchFilter;
 
@@ -57,12 +60,16 @@ pub(crate) fn resolve_request(
     let (tenant, own) = (restrictions.filter.as_ref(), request.get_own_filter());
     check_range_bounds(settings, own.as_ref(), &restrictions.excluded, ERROR_CODE)?;
     check_range_bounds(settings, tenant, &restrictions.get_key_exclusions(), ERROR_CODE)?;
-    let applied = interpretation.map(|it| Filter::parse(&it.filter, ERROR_CODE)).transpose()?;
+    let applied = interpretation.and_then(|it| it.filter.as_ref());
+    let applied = applied.map(|it| Filter::parse(it, ERROR_CODE)).transpose()?;
     let requested = [own.as_ref(), applied.as_ref().and_then(Option::as_ref)];
     let mut resolved = request.clone();
     resolved.filter = rules.resolve_filters(tenant, &requested)?;
     resolved.restrictions.filter = rules.resolve_filters(tenant, &[])?;
-    if let Some(Interpretation { text, filter }) = interpretation {
+    if interpretation.is_some_and(|it| it.requires_all_words) {
+        resolved.matching_strategy = MatchingStrategy::All;
+    }
+    if let Some(Interpretation { text, filter: Some(filter), .. }) = interpretation {
         let query = std::mem::replace(&mut resolved.query, text.clone());
         resolved.interpreted = Some((query, filter.clone()));
     }

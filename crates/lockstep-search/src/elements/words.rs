@@ -10,12 +10,12 @@ use crate::query::{QueryOptions, QueryText};
 /// Later words are always text.
 const MAX_WORD_COUNT: usize = 32;
 /// A value is spelled in at most this many words.
-const MAX_VALUE_WORD_COUNT: usize = 6;
+pub(super) const MAX_VALUE_WORD_COUNT: usize = 6;
 
 /// Text between separators. Other punctuation joins, so no piece of `15400-2015-A` is a word.
 pub(super) struct Word {
     /// In the query.
-    bytes: Range<usize>,
+    pub bytes: Range<usize>,
     /// See [`push_value_key`].
     key: String,
     /// Quoted or negated.

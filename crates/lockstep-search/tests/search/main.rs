@@ -41,4 +41,5 @@ mod token_rules;
 mod vehicle_cases;
 mod vehicle_model;
 mod vehicle_properties;
+mod vehicle_typing;
 mod work_budget;

@@ -219,44 +219,67 @@ pub fn interpret_words(
     let documents = documents.iter().filter(|document| tenant.matches_document(document));
     let documents = Vec::from_iter(documents.map(|it| (it, filters.list_visible(it))));
     let elements = || documents.iter().flat_map(|(_, elements)| elements.iter().copied());
-    let read_word = |word: &String| {
+    let read_word = |(position, word): (usize, &String)| {
         if let Ok(year) = word.parse::<f64>() {
-            let (lowest, highest) = elements().flat_map(list_bounds).minmax().into_option()?;
-            return (lowest..=highest)
-                .contains(&year)
-                .then_some(("year", Condition::Year("=", year)));
+            let bounds = elements().flat_map(list_bounds).minmax().into_option();
+            let is_optional = !bounds.is_some_and(|it| (it.0..=it.1).contains(&year));
+            let condition = Condition::Year("=", year);
+            return Some(Mention { position, name: "year", condition, is_optional });
         }
         let (name, value) =
             elements().cartesian_product(["make", "model"]).find_map(|(it, name)| {
                 Some((name, it[name].as_str().filter(|value| value.eq_ignore_ascii_case(word))?))
             })?;
-        Some((name, Condition::Equals(name, value.to_owned())))
-    };
-    let mentions = words.iter().enumerate().filter_map(|(at, word)| Some((at, read_word(word)?)));
-    let mentions = Vec::from_iter(mentions.map(|(at, (name, condition))| (at, name, condition)));
-    let is_common = |(at, name, condition): &(usize, &str, Condition)| {
+        let condition = Condition::Equals(name, value.to_owned());
         let titled = documents.iter().filter(|(document, _)| {
-            document["name"].as_str().unwrap().split(' ').contains(&&*words[*at])
+            document["name"].as_str().unwrap().split(' ').contains(&word.as_str())
         });
         let fits = titled.map(|(_, it)| it.iter().any(|it| condition.matches_element(it))).counts();
-        *name != "year" && fits.get(&false) > fits.get(&true)
+        Some(Mention { position, name, condition, is_optional: fits.get(&false) > fits.get(&true) })
     };
-    let (common, mut used): (Vec<_>, Vec<_>) = mentions.into_iter().partition(is_common);
-    let candidates = common.into_iter().filter(|it| used.iter().all(|other| other.1 != it.1));
-    let candidates = Vec::from_iter(candidates);
-    let confirmed = candidates.iter().filter(|(_, name, condition)| {
-        let mut others =
-            used.iter().chain(&candidates).filter(|it| ![*name, "year"].contains(&it.1));
-        others.any(|other| {
-            elements().any(|it| condition.matches_element(it) && other.2.matches_element(it))
-        })
-    });
-    used.extend(confirmed.unique_by(|it| it.1).cloned().collect_vec());
-    if used.iter().map(|it| it.1).all_equal() {
-        return (Vec::new(), words.to_vec());
-    }
-    let text = words.iter().enumerate().filter(|(at, _)| used.iter().all(|it| it.0 != *at));
+    let mentions = Vec::from_iter(words.iter().enumerate().filter_map(read_word));
+    let required = || mentions.iter().filter(|it| !it.is_optional);
+    let is_reading = |reading: &Vec<&Mention>| {
+        let has_make_and_model = reading.iter().filter(|it| it.name != "year").count() == 2;
+        let is_usable = |it: &&Mention| {
+            !it.is_optional
+                || it.name == "year"
+                || has_make_and_model && required().all(|other| other.name != it.name)
+        };
+        let is_accounted_for = |other: &Mention| {
+            let is_preferred = |it: &Mention| it.position <= other.position || has_make_and_model;
+            reading.iter().any(|it| it.name == other.name && is_preferred(it))
+        };
+        reading.iter().map(|it| it.name).all_unique()
+            && reading.iter().all(is_usable)
+            && required().all(is_accounted_for)
+            && elements().any(|element| reading.iter().all(|it| it.matches_element(element)))
+    };
+    let mut subsets = [3, 2].into_iter().flat_map(|count| mentions.iter().combinations(count));
+    let reading = subsets.find(is_reading).unwrap_or_default();
+    let text =
+        words.iter().enumerate().filter(|(at, _)| reading.iter().all(|it| it.position != *at));
     let text = text.map(|(_, word)| word.clone()).collect();
-    let groups = used.into_iter().map(|(_, name, condition)| (name, condition)).into_group_map();
-    (groups.into_values().map(Condition::Or).collect(), text)
+    (reading.iter().map(|it| it.condition.clone()).collect(), text)
+}
+
+struct Mention {
+    position: usize,
+    name: &'static str,
+    condition: Condition,
+    /// An ordinary word, or a number outside the stored bounds.
+    is_optional: bool,
+}
+
+impl Mention {
+    fn matches_element(&self, element: &Value) -> bool {
+        let is_near_bound = match self.condition {
+            Condition::Year(_, year) if self.is_optional => {
+                let years = list_years(element);
+                [years.start(), years.end()].iter().any(|&&end| (end as f64 - year).abs() <= 30.0)
+            }
+            _ => true,
+        };
+        is_near_bound && self.condition.matches_element(element)
+    }
 }
