@@ -29,8 +29,8 @@ a reading the search requires every word, so a vehicle without parts still shows
 `vehicle_cases` has the reported queries, and `vehicle_model` the new rule.
 
 **Cost.** A vehicle query asks one more cached probe, and so takes three rounds on a partitioned index instead of two. It takes a fourth
-if its first reading fails. On 20,000 parts in an unoptimized build, a query took 494-555 µs of CPU time before and 486-589 µs after, and 428-519 and
-449-522 µs when repeated. An index without `queryFields` runs no changed code.
+if its first reading fails. On 20,000 parts in the dev profile, three alternating runs of 600 queries on a loaded machine took 550-824 µs of CPU time
+for each query before and 600-764 µs after, so the difference is below the noise. An index without `queryFields` runs no changed code.
 
 **Still open**, each with a test that is expected to fail:
 
