@@ -19,3 +19,14 @@ Nodes of cluster version 4 cannot decode a selection, so until the upgrade ends,
 **Tests.** `many_actions_cost_no_budget_and_follow_updates`, `partitioned_index_hides_and_reports_omitted_actions` and `hiding_without_a_filterable_attribute_hides_all_that_it_could_select` in `tests/search`, and two of `search_rules` in `tests/api`.
 
 **Cost.** The first search of a segment evaluates the selection on all its documents, and cannot be canceled meanwhile. Conditions on an effective price are never cached. Rules multiply the work of a request by their rounds, beyond its budget.
+
+On a million documents, with `opt-level` 1 and a loaded machine, 16 text searches took this CPU time each, in one run:
+
+| Rules | First time | Repeated, without the result cache |
+| --- | --- | --- |
+| None | 0.6 ms | Below 0.6 ms |
+| Ten weights | 57 ms | 13-15 ms |
+| The same, after 1,000 price updates | 18 ms | 14-19 ms |
+| 900 hiding actions of three conditions | 5.6 ms | 1.9-2.5 ms |
+
+Ten weights still take many rounds, which were not profiled.

@@ -477,7 +477,8 @@ fn searches_equal_the_model() {
                 case.check_federation(random);
             }
         }
-        assert!(cache.get_hit_count() > 0);
+        // No search with price lists is cached.
+        assert!(cache.get_hit_count() > 0 || variant == Variant::PriceLists);
     }
 }
 
