@@ -12,7 +12,7 @@
 
 The replay model then found three paths that dropped the record of a naming feed, after which a late write let that feed delete the part: a stamp whose fields all have the floor's version, a replacement without a version, and a row below the floor.
 
-**Tests.** `feed_rows` in `tests/engine`, and `equivalence::state_depends_only_on_the_task_sequence`, whose model had the same mistake. The rows of feeds are now late writes there, so two of its 40 seeds each have one more refusal that the model allows. Of 700 seeds, two have a late deletion that fails as undetermined although the model has a result.
+**Tests.** `feed_rows` in `tests/engine`, and `equivalence::state_depends_only_on_the_task_sequence`, whose model had the same mistake. [A later fix](canceled-feed-deletions.md) replaced the mark in the floor table, and the allowances that this one had added to those tests.
 
 **Cost.** Such a feed is subject to the deletions by filter that are newer than its oldest row. A stamp of a filtered `POST` feed now lists up to eight feeds. A nightly feed of 100,000 rows with 1% changes took 0.31 to 0.41 s, against 0.30 to 0.39 s with one `version`, which takes the former path. With a filter it took 0.61 to 0.93 s against 0.40 to 0.46 s (four runs each, a development build on a loaded machine). Versions that earlier releases raised stay raised.
 

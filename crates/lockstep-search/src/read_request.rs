@@ -36,12 +36,14 @@ impl ReadRequest {
     }
 
     /// Makes the filters on a price index of `version` compare list ids exactly. Call it on the node
-    /// that has parsed the request.
-    pub fn resolve_list_ids(&mut self, version: &Version) {
+    /// that has parsed the request. `is_supported` returns whether tasks do the same, and whether
+    /// every shard can decode the result.
+    pub fn resolve_list_ids(&mut self, version: &Version, is_supported: impl Fn() -> bool) {
         let resolve_filter = |index_uid: &str, filter: &mut Option<Filter>| {
             if let Some(filter) = filter
                 && let Some(index) = version.indexes.get(index_uid)
                 && let Cow::Owned(resolved) = filter.resolve_list_ids(index.settings())
+                && is_supported()
             {
                 *filter = resolved;
             }

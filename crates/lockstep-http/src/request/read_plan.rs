@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use lockstep_cluster::lease::Freshness;
 use lockstep_index::Version;
+use lockstep_index::filter::Filter;
 use lockstep_search::{ReadRequest, SearchSummary};
 use lockstep_types::EngineError;
 
@@ -87,7 +88,9 @@ pub(crate) fn start_read(context: &ReadContext, execute: ReadFunction) -> ApiRes
     let mut step = execute(context)?;
     if let ReadStep::ReadDocuments(request, _) = &mut step {
         request.apply_search_rules(context.version)?;
-        request.resolve_list_ids(context.version);
+        request.resolve_list_ids(context.version, || {
+            context.api.node.read_state(|it| it.cluster_version()) >= Filter::EXACT_TASK_VERSION
+        });
     }
     match step {
         ReadStep::ReadDocuments(request, finish) if request.is_local(context.version) => {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use hyper::Method;
 use hyper::header::CONTENT_TYPE;
 use lockstep_cluster::TaskRequest;
-use lockstep_index::filter::parse_deletion_filter;
+use lockstep_index::filter::{Filter, parse_deletion_filter};
 use lockstep_index::validate_version;
 use lockstep_ingest::payload::{CharsetDecoder, PayloadValidator, WriteContext};
 use lockstep_parameters::{Fields, Parameters};
@@ -141,6 +141,25 @@ fn check_deletion_filter(filter: &Value, access: &Access) -> ApiResult<()> {
     access.get_excluded_attributes().check_filter(&filter, ErrorCode::InvalidDocumentFilter)
 }
 
+/// Refuses a deletion by `filter` that would remove documents which a read does not select, while the
+/// cluster version is too low for its task to fail.
+async fn check_filter_during_upgrade(
+    api: &Api,
+    request: &mut Request,
+    filter: &Value,
+) -> ApiResult<()> {
+    if api.node.read_state(|state| state.cluster_version()) >= Filter::EXACT_TASK_VERSION {
+        return Ok(());
+    }
+    let (filter, index_uid) = (parse_deletion_filter(filter)?, request.index_uid.clone());
+    let lookup = MetadataLookup::new(api, request, [&index_uid]);
+    let error = lookup.find_validation_error(|version| {
+        let index = version.indexes.get(&index_uid);
+        index.map_or(Ok(()), |index| filter.check_element_conditions(index.settings()))
+    });
+    Box::pin(error).await?.map_or(Ok(()), Err)
+}
+
 fn parse_full_feed(request: &Request, access: &Access) -> ApiResult<Option<FullFeed>> {
     let query = &request.query;
     let deletes_missing = query.read::<bool>("deleteMissing", ErrorCode::InvalidDeleteMissing)?;
@@ -196,6 +215,9 @@ pub(super) async fn write_documents(
     let skip_creation = request.query.read("skipCreation", ErrorCode::InvalidSkipCreation)?;
     let is_update = request.head.method == Method::PUT;
     let full_feed = parse_full_feed(request, access)?;
+    if let Some(filter) = full_feed.as_ref().and_then(|feed| feed.filter.as_deref()) {
+        check_filter_during_upgrade(api, request, &filter.into()).await?;
+    }
     let primary_key = request.query.get_text("primaryKey").map(str::to_owned);
     let index_primary_key = match format.is_csv() {
         true => Box::pin(fetch_primary_key(api, request)).await?,
@@ -247,6 +269,7 @@ pub(super) async fn delete_by_filter(
     let filter_json = filter.to_string();
     let permit = api.parse_budget.acquire_permit(&request.head, filter_json.len()).await;
     check_deletion_filter(&filter, access)?;
+    check_filter_during_upgrade(api, request, &filter).await?;
     drop(permit);
     let operation = IndexOperation::DeleteDocumentsByFilter {
         index_uid: request.index_uid.clone(),

@@ -8,9 +8,9 @@ use serde_json::Value;
 
 use super::condition::Condition;
 use super::{ElementRules, Expression, Filter, WorkScale};
-use crate::IndexView;
 use crate::columns::FieldView;
 use crate::migration::TaskRules;
+use crate::{IndexView, Settings};
 
 const ERROR_CODE: ErrorCode = ErrorCode::InvalidDocumentFilter;
 
@@ -37,6 +37,9 @@ pub fn evaluate_deletion_filter(index: &IndexView, json: &Value) -> Result<Vec<B
 }
 
 impl Filter {
+    /// From this cluster version on, tasks compare list ids exactly and check nested conjunctions.
+    pub const EXACT_TASK_VERSION: u32 = 5;
+
     /// Like [`check_deletion_filter`], for a task with `rules`.
     pub(crate) fn parse_for_task(
         index: &IndexView,
@@ -49,6 +52,13 @@ impl Filter {
         WorkScale::new(index).check_deletion_work(&filter)?;
         check_negations(index, &filter)?;
         Ok(filter)
+    }
+
+    /// Refuses a deletion whose matches the `elementAttributes` of `settings` change in a read. Tasks
+    /// check all of that only from cluster version 5 on.
+    pub fn check_element_conditions(&self, settings: &Settings) -> Result<(), ApiError> {
+        let rules = TaskRules { engine_version: ENGINE_VERSION };
+        ElementRules::new(settings, ERROR_CODE).check_deletion_filter(self, rules)
     }
 
     /// Refuses a deletion with `NOT IN []`, which spares no document. It is checked before a task

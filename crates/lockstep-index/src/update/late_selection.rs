@@ -116,7 +116,6 @@ pub(super) fn correct_floors(
         })?
     })?;
     let floors = chunks.iter().flatten().map(|(id, floor, it)| (*id, *floor, it.as_ref()));
-    let floors = (floors, change.versions.marks_feed_floors());
     let IndexView { metadata, floors: table, .. } = index;
     Ok(metadata.versions.record_floors((files, table), floors, None, enqueued_at)?)
 }

@@ -48,38 +48,40 @@ impl WriteRules<'_> {
             }
             _ => {}
         }
-        let old_stamp = match (&self.versions, stored) {
+        let mut old_stamp = match (&self.versions, stored) {
             (Some(rules), Some(stored)) => rules.decode_stamp(stored.json, stored.stamp),
-            (Some(rules), None) => rules.get_absent_stamp(id, |floor| {
-                Some(floor) <= self.filter_floors.feed_version
-                    && writes.iter().all(|write| write.version.is_some_and(|it| it < floor))
-            }),
+            (Some(rules), None) => {
+                rules.get_absent_stamp(id, |floor| self.overrides_floor(writes, floor))
+            }
             (None, _) => Stamp::from_replacement(WriteVersion::LOWEST),
         };
+        old_stamp.history.omission.take_if(|_| self.task_rules.raises_feed_rows());
         result.newest_version = old_stamp.get_newest_version();
         let (document, stamp) =
             match self.find_overriding_write(stored.is_some(), writes, result.newest_version) {
-                Some((Action::Delete, floor)) => return Ok(create_tombstone(floor)),
+                Some((Action::Delete, floor)) => {
+                    if let Some(rules) = self.versions.filter(|_| self.is_feed) {
+                        let json = stored.map_or("{}", |stored| stored.json);
+                        let omission = VersionedDocument::new(self, id, json, &old_stamp)
+                            .create_omission(floor);
+                        result.floor_condition = rules.pack_condition(None, omission.as_ref());
+                    }
+                    return Ok(create_tombstone(floor));
+                }
                 Some((Action::Replace(document), version)) => {
                     (document, old_stamp.replace_fields(version))
                 }
                 Some((Action::Update(document), version)) => {
                     let stamp = Stamp::from_fields(old_stamp.floor, std::iter::once(version));
-                    (document, stamp.with_history(old_stamp.history.clone()))
+                    let mut history = old_stamp.history.clone();
+                    history.omission.take_if(|_| self.is_feed);
+                    (document, stamp.with_history(history))
                 }
                 None if self.keeps_history() => {
                     let stamp = self.insert_writes(id, stored, &old_stamp, writes, result)?;
                     if result.document == "{}" {
-                        let History { condition, .. } = stamp.history;
-                        let is_same = stored.is_none()
-                            && (stamp.floor, &condition)
-                                == (old_stamp.floor, &old_stamp.history.condition);
-                        result.floor_condition = condition;
-                        return Ok(if is_same {
-                            Decision::Skip
-                        } else {
-                            create_tombstone(stamp.floor)
-                        });
+                        let old_stamp = Some(&old_stamp).filter(|_| stored.is_none());
+                        return Ok(self.decide_absence(id, old_stamp, stamp, result));
                     }
                     match writes {
                         [Write { action: Action::Replace(row), .. }] if *row == result.document => {
@@ -110,6 +112,37 @@ impl WriteRules<'_> {
         };
         (result.adds_fields, result.keeps_fields) = (adds_fields, !adds_fields);
         Ok(if changes_text { Decision::Rewrite } else { Decision::Patch })
+    }
+
+    /// Whether `writes` are rows of a feed that is not older than `floor`, and are all below it.
+    fn overrides_floor(&self, writes: &[Write], floor: WriteVersion) -> bool {
+        Some(floor) <= self.filter_floors.feed_version
+            && writes.iter().all(|write| write.version.is_some_and(|it| it < floor))
+    }
+
+    /// Handles an id that is absent with `stamp`. It has `old_stamp` if it already was absent.
+    fn decide_absence(
+        &self,
+        id: &str,
+        old_stamp: Option<&Stamp>,
+        stamp: Stamp,
+        result: &mut WriteResult,
+    ) -> Decision {
+        let rules = self.versions.expect("the index keeps histories");
+        let History { condition, omission, .. } = stamp.history;
+        match old_stamp.filter(|it| it.floor == stamp.floor && it.history.condition == condition) {
+            Some(old) if old.history.omission == omission => Decision::Skip,
+            // The floor may be the index's, which must not outlast the deletion of all documents.
+            Some(_) if omission.is_some() => {
+                let (floor, condition, _) = rules.read_floor(id);
+                result.floor_condition = rules.pack_condition(condition, omission.as_ref());
+                Decision::Tombstone(Some(floor))
+            }
+            _ => {
+                result.floor_condition = rules.pack_condition(condition, omission.as_ref());
+                create_tombstone(stamp.floor)
+            }
+        }
     }
 
     /// Handles a row of a price list: an update without a version that needs no dotted path and
@@ -226,7 +259,21 @@ impl WriteRules<'_> {
             )));
         }
         result.is_applied = false;
-        writes.iter().try_for_each(|write| document.apply_write(write, result))?;
+        let canceled = old_stamp.history.omission.as_ref().filter(|omission| {
+            self.overrides_floor(writes, old_stamp.floor)
+                && writes.iter().any(|write| write.version >= Some(omission.floor))
+        });
+        if let Some(omission) = canceled {
+            let start = writes.iter().filter_map(|write| write.version).min();
+            document.cancel_omission(omission, start.unwrap_or_default(), result)?;
+        }
+        for write in writes {
+            document.apply_write(write, result)?;
+            document.keep_skipped_write(write);
+        }
+        if canceled.is_some() {
+            document.sort_restored_fields(writes);
+        }
         self.write_document(id, &document.editor, &mut result.document)?;
         let may_be_deleted = document.precedes_dropped_filter && result.document != "{}";
         let stamp = document.create_stamp();

@@ -105,10 +105,8 @@ pub(crate) struct TaskVersions {
     pub attribute: Option<String>,
     /// The version of every write and deletion, if they do not have their own.
     fixed: Option<ParsedVersion>,
-    /// Whether the task is a full feed in which some row lacks the version `fixed` of the deletions.
+    /// Whether the task is a full feed in which some row is older than `fixed`.
     has_mixed_versions: bool,
-    /// Whether the task's floors are marked as those of a full feed.
-    marks_feed_floors: bool,
     /// `None` for a deletion.
     method: Option<WriteMethod>,
     rows: RowVersions,
@@ -124,6 +122,7 @@ pub(crate) struct TaskFilters {
     floors: FilterFloors,
     /// The paths that the task's filter reads, if it also applies to the writes that arrive later.
     paths: Option<Vec<String>>,
+    is_feed: bool,
 }
 
 impl TaskVersions {
@@ -138,7 +137,6 @@ impl TaskVersions {
             attribute,
             fixed: operation.get_version().map(parse_version).transpose()?,
             has_mixed_versions: false,
-            marks_feed_floors: false,
             method: None,
             rows: RowVersions::default(),
             selection_kind: None,
@@ -158,12 +156,9 @@ impl TaskVersions {
         if let IndexOperation::WriteDocuments { method, skip_creation, full_feed, .. } = operation {
             self.method = Some(*method);
             if full_feed.is_some() {
-                let is_mixed =
-                    |it: VersionRange| it.oldest < it.newest || rows.has_unversioned_rows;
-                self.marks_feed_floors = !rules.raises_feed_rows();
                 self.has_mixed_versions = !rules.raises_feed_rows()
                     && self.fixed.is_none()
-                    && rows.get_range().is_some_and(is_mixed);
+                    && rows.get_range().is_some_and(|it| it.oldest < it.newest);
                 self.selection_kind = Some(match method {
                     WriteMethod::Replace if !self.has_mixed_versions => SelectionKind::ReplaceFeed,
                     _ => SelectionKind::UpdateFeed,
@@ -192,10 +187,6 @@ impl TaskVersions {
         self.get_fixed_version().filter(|_| self.has_mixed_versions)
     }
 
-    pub fn marks_feed_floors(&self) -> bool {
-        self.marks_feed_floors
-    }
-
     pub fn parse_filter(&self) -> Option<Filter> {
         parse_deletion_filter(self.filter.as_ref()?).ok()
     }
@@ -211,9 +202,7 @@ impl TaskVersions {
         let oldest = self.get_version_range().map(|(_, oldest, _)| oldest);
         match (self.method, index.metadata.versions.keeps_history()) {
             (None, false) => None,
-            (Some(_), true)
-                if self.get_common_version().is_none() && self.rows.has_empty_versions =>
-            {
+            (Some(_), true) if self.fixed.is_none() && self.rows.has_empty_versions => {
                 Some(WriteVersion::LOWEST)
             }
             // An update records which filters with its own version have arrived.
@@ -235,7 +224,7 @@ impl TaskVersions {
     /// Whether the stamps that the task writes to `index` contain its time.
     fn stores_task_time(&self, index: &IndexView) -> bool {
         self.attribute.is_some()
-            && self.get_common_version().is_none()
+            && self.fixed.is_none()
             && index.metadata.versions.uses_times()
             && self.rows.has_unversioned_rows
     }
@@ -293,7 +282,8 @@ impl TaskVersions {
         let filter = has_floor.then(|| self.parse_filter()).flatten();
         let paths = filter.as_ref().map(list_filter_paths);
         filter.into_iter().for_each(|filter| floors.add_own_filter(filter));
-        TaskFilters { floors, paths }
+        let is_feed = self.method.is_some() && self.selection_kind.is_some();
+        TaskFilters { floors, paths, is_feed }
     }
 
     /// `row` belongs to an upload.
@@ -304,6 +294,7 @@ impl TaskVersions {
         };
         let read_row_version = || Some(read_version(row, rules.versions?.attribute).ok()??.1);
         let version = self.get_common_version().map(|it| it.1).or_else(read_row_version);
+        let version = version.or(self.get_fixed_version());
         let lowest = || self.is_version_empty(rules, row).then_some(WriteVersion::LOWEST);
         let feed_hash = rules.filter_paths.and_then(|_| self.compute_feed_hash());
         Write { action, version: version.or_else(lowest), filter_paths: None, feed_hash }
@@ -317,7 +308,7 @@ impl TaskVersions {
     /// Whether `row` has a version of unknown age, which counts as the lowest.
     pub fn is_version_empty(&self, rules: &WriteRules, row: &str) -> bool {
         self.rows.has_empty_versions
-            && self.get_common_version().is_none()
+            && self.fixed.is_none()
             && (rules.versions)
                 .is_some_and(|it| it.state.keeps_history() && has_empty_version(row, it.attribute))
     }
@@ -350,7 +341,6 @@ impl TaskVersions {
             return Ok(());
         }
         let time_token = self.time_token.filter(|_| stores_task_time);
-        let floors = (floors, self.marks_feed_floors);
         state.record_floors((files, &mut index.floors), floors, time_token, enqueued_at)
     }
 }
@@ -379,6 +369,7 @@ impl TaskFilters {
             versions: settings.version_attribute.as_deref().map(create_rules),
             filter_floors: &self.floors,
             filter_paths: self.paths.as_deref(),
+            is_feed: self.is_feed,
         }
     }
 }

@@ -7,7 +7,7 @@ use lockstep_types::{ApiError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
 use super::stored::{
-    FloorCondition, FloorEntry, History, IndexVersions, RemovedDocument, Stamp, TaskTime,
+    FloorCondition, FloorEntry, History, IndexVersions, Omission, RemovedDocument, Stamp, TaskTime,
     VersionRules, decode_floor, decode_floor_condition, is_token_key,
 };
 use crate::merge::PATCH_GARBAGE_WEIGHT;
@@ -83,7 +83,10 @@ impl IndexView {
                         size_bytes +=
                             condition.map_or(0, |it| insert_entry(&mut payload.conditions, id, it));
                     } else if let Some((id, stamp)) = stamps.next() {
-                        let history = rules.state.keeps_history().then(|| stamp.history.clone());
+                        let history = rules
+                            .state
+                            .keeps_history()
+                            .then(|| rules.pack_history(&stamp.history).into_owned());
                         size_bytes += insert_entry(&mut payload.stamps, &id, stamp);
                         size_bytes +=
                             history.map_or(0, |it| insert_entry(&mut payload.histories, &id, it));
@@ -141,8 +144,12 @@ pub(crate) fn restore_versions(
         is_normalized(&removed.json) && removed.stamp.history.iterate_fields().all(is_canonical)
     };
     let conditions = payload.histories.values().filter_map(|history| history.condition.as_ref());
-    let mut removed =
-        conditions.chain(payload.conditions.values()).map(RemovedDocument::decode_nested);
+    let conditions = conditions.chain(payload.conditions.values());
+    let mut rows = conditions.clone().filter_map(Omission::read_packed).flat_map(|it| it.rows);
+    if !rows.all(|row| is_normalized(&row.json)) {
+        return Err(create_error("a floor has a row that is not canonical JSON".into()).into());
+    }
+    let mut removed = conditions.map(RemovedDocument::decode_nested);
     if !removed.all(|documents| documents.is_some_and(|it| it.iter().all(is_valid))) {
         return Err(create_error("a floor has a malformed `removed_document`".into()).into());
     }

@@ -92,6 +92,8 @@ pub(crate) struct WriteRules<'a> {
     pub(super) filter_floors: &'a FilterFloors,
     /// Those of [`Write::filter_paths`] for the deletions of the task.
     pub(super) filter_paths: Option<&'a [String]>,
+    /// Whether the task is a full feed.
+    pub(super) is_feed: bool,
 }
 
 impl WriteRules<'_> {

@@ -22,8 +22,8 @@ const TASK_COUNT: usize = 150;
 const DEFAULT_SEED_COUNT: u64 = 40;
 
 /// By default seed, the most tasks that may fail as too late. It is 0 for the other default seeds.
-const MAX_REFUSAL_COUNTS: [(u64, usize); 10] =
-    [(5, 2), (7, 2), (8, 5), (17, 1), (22, 1), (25, 1), (26, 3), (29, 1), (31, 2), (38, 2)];
+const MAX_REFUSAL_COUNTS: [(u64, usize); 9] =
+    [(5, 2), (7, 2), (8, 5), (17, 1), (22, 1), (25, 1), (26, 3), (31, 1), (38, 2)];
 
 /// The state after one task.
 struct Expectation {
@@ -187,9 +187,13 @@ fn assert_state(engine: &TestEngine, expectations: &[Expectation]) {
 }
 
 /// The model permits a refusal and never requires one, so this detects an engine that refuses more.
-fn assert_refusal_count(seed: u64, expectations: &[Expectation]) {
+fn assert_refusal_count(seed: u64, engine_version: u32, expectations: &[Expectation]) {
     let errors = expectations.iter().filter_map(|expected| expected.outcome.error.as_ref());
     let refusals = Vec::from_iter(errors.filter_map(Refusal::from_error));
+    if (seed, engine_version) == (29, ENGINE_VERSION) {
+        // A `PUT` follows the row of a feed, and undoes a deletion by filter whose other fields are gone.
+        return assert_eq!(refusals, [Refusal::DeletedValue("6".to_owned())]);
+    }
     let max_count = BTreeMap::from(MAX_REFUSAL_COUNTS).get(&seed).copied().unwrap_or(0);
     assert!(
         seed >= DEFAULT_SEED_COUNT || refusals.len() <= max_count,
@@ -237,7 +241,7 @@ fn run_seed(seed: u64, engine_version: u32, rebuilds: bool) {
     let mut generator = TaskGenerator { random, mode, task_uid: 0 };
     let tasks = Vec::from_iter((0..TASK_COUNT).map(|_| generator.generate_task()));
     let expectations = compute_expectations(&tasks, engine_version);
-    assert_refusal_count(seed, &expectations);
+    assert_refusal_count(seed, engine_version, &expectations);
     let mut engine = TestEngine::with_options(EngineOptions {
         indexing_thread_count: random.random_range(1..4),
         merges_in_background: seed.is_multiple_of(4),
@@ -326,7 +330,14 @@ fn keys_have_the_order_of_the_model_in_seed_1901() {
 /// Each seed has lost the record that a feed named a document, or has kept a floor of an older feed.
 #[test]
 fn rows_of_a_feed_keep_their_versions_in_rare_seeds() {
-    [112, 169, 289, 409].into_iter().for_each(|seed| run_seed(seed, ENGINE_VERSION, false));
+    [112, 169, 265, 289, 409].into_iter().for_each(|seed| run_seed(seed, ENGINE_VERSION, false));
+}
+
+/// The deletion changes no document, but the history of one that is already deleted cannot show that.
+#[test]
+#[should_panic(expected = "RemovedUpdate")]
+fn a_late_deletion_by_filter_has_the_result_of_the_model_in_seed_422() {
+    run_seed(422, ENGINE_VERSION, false);
 }
 
 #[test]

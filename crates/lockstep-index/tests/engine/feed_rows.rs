@@ -1,7 +1,7 @@
 //! Full feeds without the `version` parameter, whose rows have their own versions.
 
 use itertools::{Itertools, iproduct};
-use lockstep_types::{ENGINE_VERSION, ErrorCode, IndexOperation};
+use lockstep_types::{ENGINE_VERSION, IndexOperation};
 use serde_json::{Value, json};
 
 use crate::harness::{INDEX_UID, Task, TestEngine};
@@ -65,14 +65,96 @@ fn a_row_takes_the_newest_version_in_cluster_version_4() {
 }
 
 #[test]
-fn an_empty_version_in_a_feed_reverts_no_price() {
-    for (create_upload, filter) in list_feed_kinds() {
-        let engine = create_engine();
-        apply_tasks(&engine, [Task::replace_documents(create_row("a", 20, 3))]);
-        let rows = json!([{ "id": "a", "price": 10, "v": null }, create_row("b", 55, 4)]);
-        let outcome = engine.apply_task(create_upload(rows).into_full_feed(filter, 1_000_000));
-        assert_eq!(outcome.error.unwrap().code, ErrorCode::InvalidDocumentVersion);
+fn a_row_without_a_version_takes_that_of_its_feed() {
+    let rows = [json!({ "id": "a", "price": 10, "v": null }), json!({ "id": "a", "price": 10 })];
+    for ((create_upload, filter), row) in iproduct!(list_feed_kinds(), rows) {
+        let create_feed = |version| {
+            let rows = json!([row, create_row("b", 55, version), create_row("c", 1, 1)]);
+            create_upload(rows).into_full_feed(filter, 1_000_000)
+        };
+        let mut engine = create_engine();
+        engine.engine_version = 4;
+        apply_tasks(&engine, [create_feed(2), Task::replace_documents(create_row("a", 20, 5))]);
+        engine.engine_version = ENGINE_VERSION;
+        for (version, price) in [(4, 20), (6, 10)] {
+            apply_tasks(&engine, [create_feed(version)]);
+            assert_eq!(read_prices(&engine)["a"], price, "{row} {filter:?}");
+        }
     }
+}
+
+#[test]
+fn a_row_undoes_a_newer_deletion_whose_filter_it_does_not_match() {
+    for (create_upload, filter) in list_feed_kinds() {
+        let (engine, kind) = (create_engine(), (create_upload, filter));
+        let deletion = Task::delete_by_filter("supplier = south").with_version(12);
+        let row = json!({ "id": "c", "supplier": "south", "price": 5, "v": 3 });
+        let unchanged_feed = create_upload(json!([create_row("a", 1, 13), row]));
+        apply_tasks(&engine, [create_upload(json!([create_row("a", 1, 10), row])), deletion]);
+        assert_eq!(apply_tasks(&engine, [unchanged_feed.into_full_feed(filter, 1_000_000)]), 1);
+        for version in [20, 30] {
+            apply_tasks(&engine, [create_feed(kind, &[("a", version, version), ("c", 6, 11)])]);
+            assert_eq!(read_prices(&engine), json!({ "a": version, "c": 6 }), "{kind:?}");
+        }
+    }
+}
+
+/// The oracle is an engine that never receives the truncated feeds, and so cancels no deletion.
+#[test]
+fn a_complete_feed_undoes_truncated_feeds_in_every_order() {
+    let update = |id, field: &str, version| {
+        Task::update_documents(json!({ "id": id, field: version * 20, "v": version }))
+    };
+    // `c` is in the first feed, and `n` only in the last.
+    for (kind, id) in iproduct!(list_feed_kinds(), ["c", "n"]) {
+        let writes = [
+            update(id, "price", 2),
+            update(id, "price", 4),
+            update(id, "stock", 5),
+            update(id, "stock", 7),
+            Task::delete_documents(json!([id])).with_version(2),
+            Task::delete_documents(json!([id])).with_version(4),
+        ];
+        let truncated = [6, 8].map(|version| create_feed(kind, &[("a", 1, 1), ("b", 1, version)]));
+        let first = create_feed(kind, &[("a", 1, 1), ("b", 1, 2), ("c", 100, 3)]);
+        let last = create_feed(kind, &[("a", 1, 1), ("b", 1, 9), (id, 100, 3)]);
+        // Below a filter's floor, a deletion that precedes a removed update fails as too late.
+        let is_supported = |pair: &Vec<usize>| kind.1.is_none() || pair[1] != 5;
+        for pair in (0..writes.len()).permutations(2).filter(is_supported) {
+            let tasks = [&writes[pair[0]], &writes[pair[1]], &truncated[0], &truncated[1]];
+            let run_tasks = |order: &[usize]| {
+                let engine = create_engine();
+                let tasks = order.iter().map(|&index| tasks[index]);
+                apply_tasks(&engine, [&first].into_iter().chain(tasks).chain([&last]).cloned());
+                list_values(&engine).as_array().unwrap().iter().find(|it| it["id"] == id).cloned()
+            };
+            let expected = run_tasks(&[0, 1]);
+            // A part that a feed has not brought must arrive after the first truncated one.
+            let orders: &[&[usize]] = &[&[2, 0, 1], &[2, 0, 3, 1], &[0, 2, 1, 3], &[0, 1, 2]];
+            for order in &orders[..if id == "c" { 4 } else { 2 }] {
+                let mut actual = run_tasks(order);
+                // Beside a deletion that outdates the row, the updates stay deleted too.
+                if pair.contains(&5) && actual.is_none() {
+                    actual.clone_from(&expected);
+                    assert!(expected.as_ref().is_none_or(|it| it["supplier"].is_null()));
+                }
+                assert_eq!(actual, expected, "{kind:?} {id} {pair:?} {order:?}");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the price of version 4")]
+fn a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted() {
+    let (engine, kind): (_, FeedKind) = (create_engine(), (Task::replace_documents, None));
+    let tasks = [
+        Task::replace_documents(create_row("c", 80, 4)),
+        create_feed(kind, &[("a", 1, 1), ("b", 1, 6)]),
+        create_feed(kind, &[("b", 1, 8), ("c", 100, 3)]),
+    ];
+    apply_tasks(&engine, tasks);
+    assert_eq!(read_prices(&engine)["c"], 80, "the price of version 4");
 }
 
 #[test]

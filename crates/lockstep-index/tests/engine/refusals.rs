@@ -162,16 +162,13 @@ impl WriteLog {
     /// Row 2: whether more than eight filtered `PUT` feeds above `version` have named `id`, and one
     /// of them may match it.
     fn precedes_dropped_feed(&self, id: &str, version: Version) -> bool {
-        let filters = self.filters.iter().filter_map(|(rank, effect)| match effect {
-            Effect::Filter { filter: Some(filter), method: Some(method), .. }
-                if (*method == WriteMethod::Update || self.mixed_feeds.contains(rank))
-                    && rank.0 > version
-                    && is_named(id, effect) =>
-            {
-                Some(filter)
-            }
-            _ => None,
-        });
+        let filters =
+            self.filters.iter().filter_map(|(rank, effect)| match effect {
+                Effect::Filter {
+                    filter: Some(filter), method: Some(WriteMethod::Update), ..
+                } if rank.0 > version && is_named(id, effect) => Some(filter),
+                _ => None,
+            });
         let (filters, rows) = (Vec::from_iter(filters), self.list_rows(id));
         filters.len() > KEPT_FEED_COUNT
             && filters.iter().any(|it| rows.iter().any(|(_, row)| matches_filter(row, Some(it))))

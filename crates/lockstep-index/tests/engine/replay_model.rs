@@ -40,7 +40,8 @@ impl ModelIndex {
         let old = self.log.replay_writes(id);
         let Some(version) = version else {
             let (value, step) = old.newest.map_or(LOWEST, |rank| rank.0);
-            let implicit = self.get_implicit_time(time);
+            let (implicit, is_deletion) =
+                (self.get_implicit_time(time), !matches!(effect, Effect::Row(..)));
             let version = match self.log.unversioned_rank.filter(|rank| old.newest == Some(*rank)) {
                 Some((version, _)) if self.log.has_shared_time && implicit == Some(version) => {
                     version
@@ -50,6 +51,8 @@ impl ModelIndex {
             let rank = self.log.append_write(Some(id), version, effect);
             self.log.unversioned_rank = Some(rank);
             self.log.add_exemptions(id, (version, rank.1 + 1));
+            self.log.feed_deletions.extend((is_deletion && self.log.is_feed_task).then_some(rank));
+            self.log.record_floor(id, &old);
             return rank;
         };
         if self.log.changes_deleted_value(id, version, &effect) {
@@ -61,6 +64,7 @@ impl ModelIndex {
             self.log.allowed_refusals.insert(Refusal::NewerFilter(id.to_owned()));
         }
         self.log.record_filtered_deletions(id);
+        self.log.record_floor(id, &old);
         rank
     }
 
@@ -87,7 +91,6 @@ impl ModelIndex {
             self.log.deleted_writes.insert(id.to_owned(), writes);
         }
         if let Some(floor) = replay.floor.filter(|_| replay.fields.is_empty()) {
-            self.log.record_tombstone(id, floor, position.is_some());
             self.log.forget_listings(id, Some(floor));
         }
         let keys = keys.iter().chain(replay.fields.keys());
@@ -139,6 +142,7 @@ impl ModelIndex {
             }
             self.log.timed_feeds.extend((!is_versioned).then_some(rank));
             for (id, old) in ids.iter().zip(old_replays) {
+                self.log.record_floor(id, &old);
                 if is_versioned {
                     if !named_ids.contains(id) {
                         self.log.allow_restoration_refusal(id, (version, filter.as_deref()), &old);
@@ -196,7 +200,8 @@ impl ModelIndex {
         let row_versions =
             Vec::from_iter(rows.iter().map(|row| self.read_version(&row[VERSION_ATTRIBUTE])));
         let newest = full_feed.as_ref().and(*row_versions.iter().max().unwrap_or(&None));
-        let is_mixed = version.is_none() && newest.is_some() && !row_versions.iter().all_equal();
+        let is_mixed =
+            version.is_none() && newest.is_some() && !row_versions.iter().flatten().all_equal();
         let (row_parameter, version) = (version, version.or(newest));
         let filter = full_feed.as_ref().and_then(|feed| feed.filter.clone());
         let covered_count = self.count_covered_documents(filter.as_deref(), version)?;
@@ -210,15 +215,18 @@ impl ModelIndex {
         for id in &ids {
             let writes =
                 rows.iter().zip(&row_versions).filter(|(row, _)| get_id(&row["id"]) == *id);
-            let mut writes = Vec::from_iter(writes.map(|(row, own)| (row, row_parameter.or(*own))));
+            let mut writes =
+                Vec::from_iter(writes.map(|(row, own)| (row, row_parameter.or(*own).or(newest))));
             if self.log.has_times != Some(false) {
                 writes.sort_by_key(|(_, version)| version.is_none());
             }
             let (mut keys, mut is_applied) = (self.list_keys(id), false);
-            let newest_row = writes.iter().map(|(_, it)| it.unwrap_or((i64::MAX, 0))).max();
-            if is_mixed && keys.is_empty() {
-                self.log.restore_id(id, newest_row.unwrap(), version.unwrap());
-            }
+            let range = writes.iter().filter_map(|(_, version)| *version).minmax().into_option();
+            let is_restored = range.filter(|_| is_mixed).is_some_and(|(oldest, newest)| {
+                self.log.restore_id(id, [oldest, newest], version.unwrap())
+            });
+            let all_row_keys = writes.iter().flat_map(|(row, _)| row.as_object().unwrap().keys());
+            let restored_keys = is_restored.then(|| all_row_keys.cloned().collect());
             for (row, own_version) in writes {
                 if let Some(own_version) = own_version.filter(|_| is_mixed) {
                     let start =
@@ -233,6 +241,14 @@ impl ModelIndex {
                     row["size"]["width"] = width;
                 }
                 let rank = self.log_write(id, own_version, time, Effect::Row(method, row.clone()));
+                let floor = self.log.replay_writes(id).floor;
+                if full_feed.is_some() && floor > Some(rank) {
+                    self.log.discarded_rows.insert(rank);
+                } else if let Some(old_floor) = old_floor.filter(|it| is_mixed && *it > rank) {
+                    self.log.forget_removed_rows(id, rank, old_floor);
+                }
+                let final_floor = floor.filter(|it| full_feed.is_some() && *it < rank);
+                self.log.final_floors.extend(final_floor.map(|it| (id.clone(), it)));
                 let replay = self.log.replay_writes(id);
                 is_applied |= replay.has_write(rank, &row);
                 let mut row_keys = Vec::from_iter(row.as_object().unwrap().keys().cloned());
@@ -248,7 +264,7 @@ impl ModelIndex {
                 };
                 keys.retain(|key| replay.fields.contains_key(key));
             }
-            self.store_replay(id, keys);
+            self.store_replay(id, restored_keys.unwrap_or(keys));
             indexed_count += usize::from(is_applied);
         }
 
@@ -284,6 +300,7 @@ impl ModelIndex {
     /// Keeps only the floors of the ids that were deleted before.
     fn delete_all_documents(&mut self) {
         self.log.filters.clear();
+        self.log.discarded_rows.extend(self.log.writes.values().flatten().map(|(rank, _)| *rank));
         self.documents.clear();
         for id in Vec::from_iter(self.log.writes.keys().cloned()) {
             self.log.restart_document(&id, None);

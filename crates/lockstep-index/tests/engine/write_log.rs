@@ -112,8 +112,15 @@ pub struct WriteLog {
     pub filtered_deletions: BTreeMap<String, BTreeSet<(Version, String)>>,
     /// The feeds whose rows have several versions.
     pub mixed_feeds: BTreeSet<Rank>,
-    /// By id, its last deletion and whether that was a feed's.
-    pub tombstones: BTreeMap<String, (Rank, bool)>,
+    /// The rows that no feed restores: those up to the oldest field of a document that a feed has
+    /// deleted, and the rows of feeds that were outdated on arrival.
+    pub discarded_rows: BTreeSet<Rank>,
+    /// The deletions that feeds without a version have logged in `writes`.
+    pub feed_deletions: BTreeSet<Rank>,
+    /// By id, the floor of its last deletion that was not a feed's.
+    pub deletion_floors: BTreeMap<String, Rank>,
+    /// The floors above which a feed has had a row of the id.
+    pub final_floors: BTreeSet<(String, Rank)>,
     pub is_feed_task: bool,
     /// The last unversioned write.
     pub unversioned_rank: Option<Rank>,
@@ -137,9 +144,12 @@ impl WriteLog {
     }
 
     pub fn replay_writes_until(&self, id: &str, version: Version) -> Replay {
+        self.replay_writes_before(id, (version, usize::MAX))
+    }
+
+    fn replay_writes_before(&self, id: &str, end: Rank) -> Replay {
         let mut replay = Replay::default();
-        for (rank, effect) in self.list_writes(id).into_iter().filter(|(rank, _)| rank.0 <= version)
-        {
+        for (rank, effect) in self.list_writes(id).into_iter().filter(|(rank, _)| *rank < end) {
             replay.apply_effect(id, *rank, effect, self.is_exempt(id, *rank));
         }
         replay
@@ -165,19 +175,79 @@ impl WriteLog {
         self.drop_unused_exemptions(id);
     }
 
-    /// Makes a row at `version` of the feed at `feed_version` apply to the absent `id`, unless a
-    /// newer deletion or a newer feed has removed that id.
-    pub fn restore_id(&mut self, id: &str, version: Version, feed_version: Version) {
-        let is_overridden = |rank: &Rank| version < rank.0 && rank.0 <= feed_version;
-        let Some(floor) = self.replay_writes(id).floor.filter(is_overridden) else { return };
-        let deletion = match self.tombstones.get(id) {
-            Some((rank, true)) if is_overridden(rank) => None,
-            Some((rank, _)) if version < rank.0 => return,
-            tombstone => tombstone.map(|(rank, _)| (*rank, Effect::Deletion)),
+    /// Whether `rank` is a feed's deletion of `id` that a later feed can cancel.
+    fn is_feed_deletion(&self, id: &str, rank: Rank) -> bool {
+        let is_feed = |it: &(Rank, Effect)| {
+            it.0 == rank && matches!(it.1, Effect::Filter { method: Some(_), .. })
         };
-        self.writes.insert(id.to_owned(), Vec::from_iter(deletion));
+        (self.feed_deletions.contains(&rank) || self.list_writes(id).into_iter().any(is_feed))
+            && !self.final_floors.contains(&(id.to_owned(), rank))
+    }
+
+    /// Cancels the deletions of `id` by the feeds up to `feed_version`, for rows between the versions
+    /// `oldest` and `newest`. The other writes then apply as they would have without those feeds.
+    /// Returns whether there was such a deletion.
+    pub fn restore_id(
+        &mut self,
+        id: &str,
+        [oldest, newest]: [Version; 2],
+        feed_version: Version,
+    ) -> bool {
+        let is_canceled =
+            |it: &Rank| newest < it.0 && it.0 <= feed_version && self.is_feed_deletion(id, *it);
+        let Some(floor) = self.replay_writes(id).floor.filter(is_canceled) else { return false };
+        let writes = self.writes.entry(id.to_owned()).or_default();
+        let deletions = writes.iter().filter(|(rank, effect)| {
+            matches!(effect, Effect::Deletion) && !self.feed_deletions.contains(rank)
+        });
+        let deletion = deletions.map(|it| it.0).max().max(self.deletion_floors.get(id).copied());
+        if let Some(deletion) = deletion.filter(|it| newest < it.0) {
+            // The row may still keep a filter from matching.
+            if writes.iter().all(|(rank, _)| *rank < deletion || self.discarded_rows.contains(rank))
+            {
+                self.exempt_from_feeds(id, deletion, floor.0);
+            }
+            return false;
+        }
+        writes.retain(|(rank, effect)| {
+            *rank > floor
+                || matches!(effect, Effect::Row(..))
+                    && rank.0 >= oldest
+                    && !self.discarded_rows.contains(rank)
+        });
+        writes.extend(deletion.map(|rank| (rank, Effect::Deletion)));
         self.forget_listings(id, None);
-        self.exempt_from_feeds(id, (version, usize::MAX), floor.0);
+        self.exempt_from_feeds(id, (LOWEST, 0), floor.0);
+        true
+    }
+
+    /// Follows a write or filter that has changed the replay of `id` from `old`.
+    pub fn record_floor(&mut self, id: &str, old: &Replay) {
+        let new = self.replay_writes(id);
+        let Some(floor) = new.floor.filter(|_| new.floor != old.floor) else { return };
+        let oldest = old.fields.values().map(|(_, rank)| rank.0).min();
+        if !self.is_feed_deletion(id, floor) {
+            let is_deletion = new.fields.values().all(|(_, rank)| *rank != floor);
+            self.deletion_floors.remove(id);
+            self.deletion_floors.extend(is_deletion.then(|| (id.to_owned(), floor)));
+        } else if !old.floor.is_some_and(|it| self.is_feed_deletion(id, it)) {
+            let removed = self.replay_writes_before(id, floor).fields.into_values();
+            let oldest = removed.map(|(_, rank)| rank.0).min().or(oldest);
+            // The write that has just made the feed delete the document counts as skipped.
+            let ranks =
+                self.writes[id].iter().map(|it| it.0).filter(|it| it.1 < self.arrival_count);
+            self.discarded_rows.extend(ranks.filter(|rank| Some(rank.0) <= oldest));
+            if let Some(old_floor) = old.floor.filter(|it| Some(it.0) < oldest) {
+                self.deletion_floors.insert(id.to_owned(), old_floor);
+            }
+        }
+    }
+
+    /// A feed's row at `rank` has undone the deletion at `floor`, but not restored the removed fields.
+    pub fn forget_removed_rows(&mut self, id: &str, rank: Rank, floor: Rank) {
+        let writes = self.writes.get_mut(id).unwrap();
+        writes.retain(|(other, _)| *other == rank || *other > floor);
+        writes.push(((rank.0, rank.1 - 1), Effect::Deletion));
     }
 
     /// Exempts `id` from the feeds above `start`, up to `end`.
@@ -188,18 +258,6 @@ impl WriteLog {
                 && matches!(effect, Effect::Filter { method: Some(_), .. })
         });
         self.exemptions.entry(id.to_owned()).or_default().extend(feeds.map(|(rank, _)| *rank));
-    }
-
-    /// Follows a task that has left `id` absent with `floor`.
-    pub fn record_tombstone(&mut self, id: &str, floor: Rank, was_stored: bool) {
-        let is_feed = match self.filters.iter().find(|(rank, _)| *rank == floor) {
-            Some((_, Effect::Filter { filter: None, .. })) if !was_stored => return,
-            Some((_, Effect::Filter { method, .. })) => method.is_some(),
-            _ => was_stored && self.is_feed_task,
-        };
-        if was_stored || self.tombstones.get(id).is_none_or(|(old, _)| old.0 != floor.0) {
-            self.tombstones.insert(id.to_owned(), (floor, is_feed));
-        }
     }
 
     /// Makes the feeds above `floor` cover the absent `id`, if their rows have several versions or they

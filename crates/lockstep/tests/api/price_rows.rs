@@ -102,6 +102,33 @@ async fn a_column_changes_no_price_beside_a_dotted_key() -> Result<()> {
     Ok(())
 }
 
+/// A read that compared list ids exactly could also not be sent to a shard of release 0.4.0.
+#[tokio::test]
+async fn no_deletion_exceeds_its_read_in_cluster_version_4() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &["--max-cluster-version", "4"]).await?;
+    create_price_index(&master, "prices").await?;
+    let rows = json!(["north", "North"].map(|it| json!({"id": it, "list": it, "factor": 1})));
+    master.run_task(Method::POST, ROWS_PATH, &rows).await?;
+    assert_eq!(master.get_json(&format!("{ROWS_PATH}?filter=list%3Dnorth")).await?["total"], 2);
+    let body = json!({"filter": "list = north"});
+    master.run_task(Method::POST, &format!("{ROWS_PATH}/delete"), &body).await?;
+    assert_eq!(master.get_json(ROWS_PATH).await?["total"], 0);
+
+    let settings =
+        json!({"filterableAttributes": ["fits", "old"], "elementAttributes": {"fits": {}}});
+    master.run_task(Method::PATCH, "/indexes/parts/settings", &settings).await?;
+    let filter = "(fits.make = Honda AND fits.year = 2015) OR old = true";
+    let feed_query = format!("?deleteMissing=true&filter={}", filter.replace(' ', "%20"));
+    for (suffix, body) in [("/delete", json!({"filter": filter})), (&feed_query, rows)] {
+        let path = format!("/indexes/parts/documents{suffix}");
+        let error = master.send_json(Method::POST, &path, &body).await?.into_success().unwrap_err();
+        assert!(error.to_string().contains("joins several conditions"), "{error}");
+    }
+    let body = json!({"filter": "fits.{make = Honda AND year = 2015} OR old = true"});
+    master.run_task(Method::POST, "/indexes/parts/documents/delete", &body).await?;
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_filter_compares_list_ids_exactly() -> Result<()> {
     let (_cluster, master) = start_cluster(1, &[]).await?;

@@ -221,6 +221,9 @@ impl<'a> VersionedDocument<'a> {
         } else if is_emptied && condition.possible_deletion.is_none_or(|it| document.floor < it[0])
         {
             self.history.condition = document.history.condition;
+            self.history
+                .omission
+                .take_if(|it| document.history.omission.is_none() || it.floor >= document.floor);
             self.move_floor_down(document.floor);
         } else if condition.possible_deletion.is_some() || !matches!(state, PastState::Json(_)) {
             return Ok(false);

@@ -59,6 +59,7 @@ impl<'a> VersionedDocument<'a> {
                 ties: ties.clone(),
                 overwritten_tie: stamp.history.overwritten_tie,
                 version_2_end: stamp.history.version_2_end,
+                omission: stamp.history.omission.clone(),
                 ..History::default()
             },
             dotted_writes: dotted_writes.collect(),

@@ -36,7 +36,7 @@ impl<'a> VersionedDocument<'a> {
     pub(super) fn repeat_filters(
         &mut self,
         mut old_states: Vec<Option<States>>,
-        mut version: WriteVersion,
+        (write, mut version): (&Write, WriteVersion),
         ambiguous_keys: &[&str],
         pending_states: &mut Vec<PendingState>,
     ) -> Result<bool, ApiError> {
@@ -48,6 +48,8 @@ impl<'a> VersionedDocument<'a> {
             let matches = old_states.iter().enumerate().filter_map(find_match);
             let matches =
                 matches.filter(|it| self.removal_version.is_none_or(|end| it.version < end));
+            let matches =
+                matches.filter(|it| it.is_certain || !self.is_listed_after(write, it.version));
             let Some(first) = matches.min_by_key(FilterMatch::get_sort_key) else { break };
             let paths = &groups[first.group_index].paths[..];
             let is_read = |key: &&str| paths.iter().any(|path| overlaps_path(key, path));
@@ -65,7 +67,7 @@ impl<'a> VersionedDocument<'a> {
                 filter_paths: Some(paths),
                 feed_hash: None,
             };
-            self.insert_write(&deletion, version)?;
+            self.insert_write(&deletion, version, first.floor.kind != SelectionKind::Deletion)?;
             old_states.fill(Some(Vec::new()));
         }
         Ok(is_deleted)

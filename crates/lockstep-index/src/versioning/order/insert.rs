@@ -20,7 +20,16 @@ impl<'a> VersionedDocument<'a> {
         result: &mut WriteResult,
     ) -> Result<(), ApiError> {
         let version = self.rules.select_version(write, self.newest);
-        if version < self.floor && !self.insert_below_floor(write, version, result)? {
+        let is_skipped = version < self.floor
+            && match self.insert_below_floor(write, version, result) {
+                Err(_) if self.is_listed_after(write, self.floor) => {
+                    (self.history.condition, self.history.omission) = (None, None);
+                    self.move_floor_down(version);
+                    false
+                }
+                outcome => !outcome?,
+            };
+        if is_skipped {
             // The feed has named the document, although its row is outdated.
             let feed = self.rules.filter_floors.feed_version.zip(write.feed_hash);
             if let Some((feed_version, feed_hash)) = feed
@@ -55,7 +64,8 @@ impl<'a> VersionedDocument<'a> {
         self.check_version_2_parents(write.action.get_row(), version)?;
         self.record_arrival(write, version);
         let mut ambiguous_keys = self.list_ambiguous_keys(write.action.get_row(), version);
-        let (mut is_applied, mut is_outdated) = self.insert_write(write, version)?;
+        let (mut is_applied, mut is_outdated) =
+            self.insert_write(write, version, self.rules.is_feed)?;
         ambiguous_keys.retain(|key| self.editor.get_version(key).is_some());
         if matches!(write.action, Action::Update(_)) {
             ambiguous_keys.iter().try_for_each(|key| self.check_version_2_arrays(key, version))?;
@@ -67,8 +77,14 @@ impl<'a> VersionedDocument<'a> {
             self.history.record_feed(feed_version, feed_hash);
         }
         self.precedes_dropped_filter |= write.version.is_some()
-            && self.rules.versions.is_some_and(|it| version < it.state.get_dropped_version());
-        if self.repeat_filters(old_states, version, &ambiguous_keys, &mut result.pending_states)? {
+            && (self.rules.versions.map(|it| it.state.get_dropped_version()))
+                .is_some_and(|dropped| version < dropped && !self.is_listed_after(write, dropped));
+        if self.repeat_filters(
+            old_states,
+            (write, version),
+            &ambiguous_keys,
+            &mut result.pending_states,
+        )? {
             (is_applied, is_outdated) = (false, true);
             if let Some(keys) = old_keys {
                 self.editor.sort_fields(keys.into_iter().map(|(key, _)| key));
@@ -127,12 +143,18 @@ impl<'a> VersionedDocument<'a> {
     }
 
     /// Applies a write that is not below the floor. Returns whether some field was applied, and
-    /// whether some content was not.
+    /// whether some content was not. `is_feed` is whether it belongs to a full feed.
     pub(super) fn insert_write(
         &mut self,
         write: &Write<'a>,
         version: WriteVersion,
+        is_feed: bool,
     ) -> Result<(bool, bool), ApiError> {
+        self.history.omission = match (write.action, is_feed) {
+            (Action::Delete, true) => self.create_omission(version),
+            (Action::Update(_), false) => self.history.omission.take(),
+            _ => None,
+        };
         let condition = write.filter_paths.map(|paths| self.create_condition(paths, version));
         let unchanged_values = self.copy_unchanged_values(write.action, version);
         let removed_keys = self.list_keys_removed_in_version_2(write.action, version);

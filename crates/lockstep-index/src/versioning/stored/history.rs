@@ -11,6 +11,7 @@ use super::intervals::{
     PastValue, ValueInterval, WriteLog, forget_dependent_values, insert_write,
     merge_oldest_intervals,
 };
+use super::omission::Omission;
 use super::value::WriteVersion;
 
 /// Most stored intervals of a field.
@@ -45,7 +46,7 @@ pub(crate) struct MatchedValue {
 }
 
 /// Marks a floor that a filter has set. It holds only while no older write changes the match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FloorCondition {
     pub values: Vec<MatchedValue>,
     /// The newest write that the floor has removed or rejected.
@@ -86,6 +87,9 @@ pub(crate) struct History {
     /// removed only the dotted keys whose paths they had. Its arrays removed none.
     #[serde(default)]
     pub version_2_end: Option<WriteVersion>,
+    /// Marks a floor that a full feed has set, from cluster version 5 on. It is stored in `condition`.
+    #[serde(skip)]
+    pub omission: Option<Omission>,
 }
 
 impl History {

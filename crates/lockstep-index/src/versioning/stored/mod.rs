@@ -7,6 +7,7 @@ mod feed_floor;
 mod history;
 mod intervals;
 mod large_objects;
+mod omission;
 mod removed_document;
 mod stamp;
 mod state;
@@ -21,6 +22,7 @@ pub(crate) use intervals::{MAX_PAST_VALUE_BYTES, PastValue, ValueInterval};
 pub(crate) use large_objects::{
     are_overlapping, create_past_value, is_large_object, may_omit_paths, prune_object,
 };
+pub(crate) use omission::{KeptRow, Omission};
 pub(crate) use removed_document::{OmittedNames, RemovedDocument};
 pub(crate) use stamp::Stamp;
 pub(crate) use state::{

@@ -57,12 +57,13 @@ impl Stamp {
         }
         if self.get_newest_version() == self.floor {
             // A floor with a condition can fall below the writes that have its version.
-            let History { condition, mut feeds, mut ties, overwritten_tie, .. } = history;
+            let History { condition, mut feeds, mut ties, overwritten_tie, omission, .. } = history;
             feeds.retain(|(version, _)| {
                 *version > self.floor || condition.is_some() && *version == self.floor
             });
             ties.retain(|(version, _)| condition.is_some() && *version == self.floor);
-            history = History { condition, feeds, ties, overwritten_tie, ..History::default() };
+            history =
+                History { condition, feeds, ties, overwritten_tie, omission, ..History::default() };
         }
         Self { history, ..self }
     }

@@ -38,8 +38,7 @@ const MAX_FEED_FILTER_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FloorEntry {
     version: WriteVersion,
-    /// `None` for the time of a token, which stamps refer to for as long as they exist. From cluster
-    /// version 5 on, also for an id that a full feed has deleted.
+    /// `None` for the time of a token, which stamps refer to for as long as they exist.
     expiry_day: Option<u64>,
 }
 
@@ -315,15 +314,11 @@ impl VersionState {
     }
 
     /// Stores the floors of distinct absent ids, and the time of `time_token`, for a task that was
-    /// enqueued at `time`. Then drops the floors that have expired. `is_feed` marks the floors as
-    /// those of a full feed.
+    /// enqueued at `time`. Then drops the floors that have expired.
     pub fn record_floors<'a>(
         &mut self,
         (files, table): (&FileStore, &mut FloorTable),
-        (floors, is_feed): (
-            impl Iterator<Item = (&'a str, WriteVersion, Option<&'a FloorCondition>)>,
-            bool,
-        ),
+        floors: impl Iterator<Item = (&'a str, WriteVersion, Option<&'a FloorCondition>)>,
         time_token: Option<u64>,
         time: TimestampMicros,
     ) -> io::Result<()> {
@@ -334,7 +329,7 @@ impl VersionState {
         let token_entry = token_key.as_deref().map(|key| (key, token_entry, None));
         let floors = floors.map(|(id, floor, condition)| {
             let version = floor.resolve_token(|_| task_version);
-            (id, FloorEntry { version, expiry_day: (!is_feed).then_some(expiry_day) }, condition)
+            (id, FloorEntry { version, expiry_day: Some(expiry_day) }, condition)
         });
         self.insert_floors(files, table, floors.chain(token_entry))?;
         if self.keeps_history {

@@ -1,11 +1,13 @@
 //! How one task reads and writes the versions of an index.
 
-use super::{FloorEntry, VersionState, decode_floor, decode_floor_condition, format_token_key};
+use std::borrow::Cow;
+
+use super::{VersionState, decode_floor, decode_floor_condition, format_token_key};
 use crate::segment::FloorTable;
-use crate::versioning::stored::feed_floor::SelectionKind;
-use crate::versioning::stored::history::History;
+use crate::versioning::stored::history::{FloorCondition, History};
 use crate::versioning::stored::intervals::PastValue;
 use crate::versioning::stored::large_objects::create_past_value;
+use crate::versioning::stored::omission::Omission;
 use crate::versioning::stored::stamp::Stamp;
 use crate::versioning::stored::value::{VersionKind, WriteVersion, read_version};
 use crate::{Settings, get_top_level_name, iterate_fields, unescape_string};
@@ -48,45 +50,57 @@ impl VersionRules<'_> {
         version
     }
 
-    /// The stamp of an id without a document. It omits the floors of filtered feeds.
-    /// It also omits those of full feeds whose versions satisfy `is_overridden`.
+    /// Returns the floor of the absent `id` in the table, with its condition and its omission.
+    pub fn read_floor(&self, id: &str) -> (WriteVersion, Option<FloorCondition>, Option<Omission>) {
+        let Some(value) = self.floors.get(id) else { return Default::default() };
+        let mut condition = decode_floor_condition(value);
+        let omission = Omission::unpack_from(&mut condition, self.state.generation);
+        (decode_floor(value).version, condition, omission)
+    }
+
+    /// Returns the stored form of `condition` and `omission`.
+    pub fn pack_condition(
+        &self,
+        mut condition: Option<FloorCondition>,
+        omission: Option<&Omission>,
+    ) -> Option<FloorCondition> {
+        omission.inspect(|it| it.pack_into(&mut condition, self.state.generation));
+        condition
+    }
+
+    /// Returns the stored form of `history`.
+    pub fn pack_history<'b>(&self, history: &'b History) -> Cow<'b, History> {
+        let Some(omission) = &history.omission else { return Cow::Borrowed(history) };
+        let condition = self.pack_condition(history.condition.clone(), Some(omission));
+        Cow::Owned(History { condition, omission: None, ..history.clone() })
+    }
+
+    /// The stamp of an id without a document. It omits the floors of filtered feeds. If
+    /// `is_overridden` holds for the floor of the other feeds, a filter's condition takes precedence.
     pub fn get_absent_stamp(
         &self,
         id: &str,
         is_overridden: impl Fn(WriteVersion) -> bool,
     ) -> Stamp {
         let feed_floor = self.state.feed_floors.iter().find(|floor| floor.filter.is_none());
-        let feed_floor = feed_floor.map(|floor| floor.version).filter(|it| !is_overridden(*it));
-        let feed_floor = feed_floor.unwrap_or(WriteVersion::LOWEST);
-        let value = self.floors.get(id).filter(|value| {
-            let version = decode_floor(value).version;
-            version >= feed_floor && !(is_overridden(version) && self.is_feed_floor(value))
-        });
-        let Some(value) = value else { return Stamp::from_replacement(feed_floor) };
-        let mut stamp = Stamp::from_replacement(decode_floor(value).version);
-        // `resolve_versions` would raise the floor to that of an overridden feed.
-        let min_version = self.state.min_version;
-        let is_raised = stamp.floor <= min_version && is_overridden(min_version);
-        let Some(mut condition) = decode_floor_condition(value).filter(|_| !is_raised) else {
-            return stamp;
-        };
+        let mut feed_floor = feed_floor.map_or(WriteVersion::LOWEST, |floor| floor.version);
+        let (version, condition, omission) = self.read_floor(id);
+        let omission = omission.unwrap_or_else(|| Omission::from_floor(version));
+        // `resolve_versions` drops a condition that is not above `min_version`.
+        if condition.is_some()
+            && omission.floor == version
+            && version > self.state.min_version
+            && is_overridden(version)
+            && is_overridden(feed_floor.max(version))
+        {
+            feed_floor = WriteVersion::LOWEST;
+        }
+        let mut stamp = Stamp::from_replacement(version.max(feed_floor));
+        stamp.history.omission = Some(omission).filter(|it| it.floor < stamp.floor);
+        let Some(mut condition) = condition.filter(|_| version >= feed_floor) else { return stamp };
         condition.newest_removed = condition.newest_removed.max(feed_floor);
         stamp.history.condition = Some(condition);
         self.resolve_versions(stamp)
-    }
-
-    /// Whether a full feed has set the floor in `value`, an entry of the floor table. A late write
-    /// that repeats a filter does not mark it, but gives it a condition and that filter's version.
-    fn is_feed_floor(&self, value: &[u8]) -> bool {
-        let FloorEntry { version, expiry_day } = decode_floor(value);
-        if expiry_day.is_none() || decode_floor_condition(value).is_none() {
-            return expiry_day.is_none();
-        }
-        let mut deletions =
-            self.state.feed_floors.iter().filter(|it| it.kind == SelectionKind::Deletion);
-        !deletions.any(|it| {
-            version <= it.dropped_version || it.iterate_versions().any(|task| task.0 == version)
-        })
     }
 
     fn get_table_version(&self, key: &str) -> WriteVersion {
@@ -109,10 +123,11 @@ impl VersionRules<'_> {
         if !self.state.keeps_history {
             return self.resolve_versions(stamp);
         }
-        let (column_generation, history): (Option<u64>, History) = match rest {
+        let (column_generation, mut history): (Option<u64>, History) = match rest {
             [] => Default::default(),
             _ => postcard::from_bytes(rest).expect("a verified stamp is well formed"),
         };
+        history.omission = Omission::unpack_from(&mut history.condition, self.state.generation);
         let stamp = self.resolve_versions(Stamp::with_history(stamp, history));
         self.add_history_gaps(document, stamp, column_generation)
     }
@@ -191,7 +206,8 @@ impl VersionRules<'_> {
                 .expect("writing to a Vec cannot fail");
             let has_history = stamp.get_newest_version() > stamp.floor || !stamp.history.is_empty();
             if self.state.keeps_history && has_history {
-                postcard::to_io(&(Some(self.state.column_generation), &stamp.history), output)
+                let history = self.pack_history(&stamp.history);
+                postcard::to_io(&(Some(self.state.column_generation), &*history), output)
                     .expect("writing to a Vec cannot fail");
             }
         }
