@@ -13,3 +13,4 @@ stored would be more exact, but then a prepared task's outcome would depend on t
 **Tests.** `an_uploaded_row_that_cannot_apply_fails_its_task` and `an_update_that_may_create_rows_ignores_no_condition`.
 
 **Cost.** A `PUT` of stored factors with `list` and a column of notes, and without their groups, needs `skipCreation` or `csvMode=strict`.
+A later tester reported that as a regression, and the error now names `skipCreation`. It stays open: only a check of the merged rows would accept it.

@@ -18,3 +18,10 @@
 **Cost.** Such a key needs `--replace` or `--map` also where it hides nothing in that index. A node of 0.4.0 does not send the field.
 
 **Rejected.** Sending the patterns would make the checks exact, but a pattern such as `prices.acme` names what it hides.
+
+## Second round
+
+An independent model tester of this fix excluded `price.cost`. An export, edited and imported with the advised `--update`, erased it, because an
+object replaces the stored one. Statistics now list the `completeAttributes`, below which no pattern can match, and an update replaces no
+other stored object. Refusing every object would have left a key that hides only `cost` no way to change `fits`.
+The test is `an_update_replaces_no_object_that_the_key_sees_in_part`.

@@ -50,6 +50,36 @@ fn get_top_level_name(path: &str) -> &str {
     path.split_once('.').map_or(path, |(name, _)| name)
 }
 
+/// Whether the JSON text `value` is an object, or an array that may have one.
+pub(super) fn has_object(value: &str) -> bool {
+    value.starts_with(['{', '[']) && value.contains('{')
+}
+
+/// Fails if an update would replace a stored object of which the key may read only a part.
+pub(super) async fn check_partly_excluded_objects(
+    index: &StoredIndex<'_>,
+    rows: &Rows,
+) -> Result<()> {
+    for page in iterate_pages(rows) {
+        let documents = index.fetch_documents(&page, &["*"]).await?;
+        for row in page {
+            let Some(stored) = documents.get(&row.id) else { continue };
+            for field in iterate_fields(stored.get()).filter(|field| has_object(field.value)) {
+                let name = field.name();
+                ensure!(
+                    index.complete_attributes.contains(&*name)
+                        || iterate_fields(&row.document).all(|field| field.name() != name),
+                    "nothing was imported, because the row `{}` would replace `{name}` and erase \
+                     what the key's `excludeAttributes` hide in it. Name its values with dotted \
+                     keys, or use a key that reads all of `{name}`",
+                    row.id
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
 #[derive(Default)]
 struct ErasureCount {
     stored_count: u64,

@@ -215,6 +215,9 @@ async fn read_checked_rows(
     if let Some(index) = index.filter(|_| !options.update && !options.replace) {
         erasure::check_replacement(index, &rows, options.delete_missing).await?;
     }
+    if let Some(index) = index.filter(|index| options.update && index.has_excluded_attributes) {
+        erasure::check_partly_excluded_objects(index, &rows).await?;
+    }
     Ok(rows)
 }
 

@@ -7,6 +7,7 @@ use lockstep_ingest::document::iterate_fields;
 use serde_json::value::RawValue;
 
 use super::ImportOptions;
+use super::erasure::has_object;
 use super::json_text::{find_value, is_equal_json, parse_fields};
 use super::rows::{Row, Rows};
 use super::stored_index::{PAGE_LENGTH, StoredIndex};
@@ -82,7 +83,6 @@ pub(super) async fn print_preview(
 
 /// Whether `row` replaces a document or an object, of which the key may see only a part.
 fn may_erase_excluded_values(index: Option<&StoredIndex<'_>>, row: &Row, is_update: bool) -> bool {
-    let has_object = |value: &str| value.starts_with(['{', '[']) && value.contains('{');
     index.is_some_and(|index| index.has_excluded_attributes)
         && (!is_update || iterate_fields(&row.document).any(|field| has_object(field.value)))
 }

@@ -32,6 +32,8 @@ pub(super) struct StoredIndex<'a> {
     pub has_primary_key: bool,
     /// Whether the API key has `excludeAttributes`, so that a document may have more than reads show.
     pub has_excluded_attributes: bool,
+    /// With exclusions, the top-level attributes of which the key reads every nested value.
+    pub complete_attributes: BTreeSet<String>,
     /// Every top-level attribute, and the dotted paths in a sample of the documents.
     pub attributes: BTreeSet<String>,
     /// The attributes that the settings name.
@@ -80,6 +82,7 @@ impl<'a> StoredIndex<'a> {
             primary_key: None,
             has_primary_key: false,
             has_excluded_attributes: false,
+            complete_attributes: BTreeSet::new(),
             attributes: BTreeSet::new(),
             configured_attributes: BTreeSet::new(),
             version_attribute: None,
@@ -110,6 +113,8 @@ impl<'a> StoredIndex<'a> {
         let stats =
             self.submitter.fetch_json(Method::GET, &format!("{}/stats", self.path), None).await?;
         self.has_excluded_attributes = stats["hasExcludedAttributes"] == true;
+        self.complete_attributes =
+            Option::deserialize(&stats["completeAttributes"])?.unwrap_or_default();
         let distribution = stats["fieldDistribution"].as_object();
         self.attributes.extend(distribution.into_iter().flat_map(|map| map.keys()).cloned());
         let path = format!("{}/settings", self.path);

@@ -80,6 +80,10 @@ impl StatsOptions {
         // An importer must know that the documents which it reads may be incomplete.
         if !excluded.is_empty() {
             json["hasExcludedAttributes"] = true.into();
+            let names = index.field_distribution().iter().map(|(name, _)| name);
+            let names =
+                names.filter(|name| !excluded.contains(name) && !excluded.may_contain_nested(name));
+            json["completeAttributes"] = json!(BTreeSet::from_iter(names));
         }
         if let Some(placement) = index.get_placement() {
             super::shards::describe_placement(placement, &mut json);

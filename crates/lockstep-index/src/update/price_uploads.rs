@@ -125,7 +125,8 @@ fn check_ignored_columns(
             let cause = format!(
                 "only {names:?} tell it from the row `{}`, which has another `factor`, so the lower \
                  one would apply to the parts of both (add the column to `groupAttributes` or give \
-                 it the name of one, or pass `csvMode=strict` to ignore it)",
+                 it the name of one; pass `skipCreation=true` if a `PUT` only changes stored rows, \
+                 or `csvMode=strict` to ignore the column)",
                 payload.get_id(other)
             );
             return Err(locate_row_error(payload, position, &cause));

@@ -395,6 +395,34 @@ async fn no_check_relies_on_documents_that_the_key_sees_in_part() -> Result<()> 
 }
 
 #[tokio::test]
+async fn an_update_replaces_no_object_that_the_key_sees_in_part() -> Result<()> {
+    let shop = Shop::start().await?;
+    let stored = json!([{
+        "id": "A", "price": {"net": 5, "cost": 2}, "offers": [{"cost": 1}], "terms": {"cost": 3},
+        "fits": [{"make": "VW"}],
+    }]);
+    shop.store_documents("a", stored.clone()).await?;
+    let key = json!({
+        "actions": ["documents.add", "documents.get", "tasks.get", "indexes.get", "stats.get"],
+        "indexes": ["a"], "expiresAt": null,
+        "excludeAttributes": ["price.cost", "offers.cost", "terms.cost"],
+    });
+    let key = shop.client.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+    let flags = format!("--index a --update --master-key {}", key["key"].as_str().unwrap());
+    for field in [r#""price": {"net": 6}"#, r#""price": 6"#, r#""offers": []"#, r#""terms": {}"#] {
+        let row = format!("{{\"id\": \"A\", {field}}}\n");
+        shop.assert_file_refused("a.ndjson", row, &flags, "`excludeAttributes` hide in it").await?;
+    }
+    assert_eq!(shop.list_documents("a").await?, stored);
+
+    let row = json!({"id": "A", "price.net": 6, "fits": [{"make": "Audi"}]});
+    shop.import("a.ndjson", format!("{row}\n"), &flags).await?;
+    assert_eq!(shop.list_values("a", "price").await?, json!([{"net": 6, "cost": 2}]));
+    assert_eq!(shop.list_values("a", "fits").await?, json!([[{"make": "Audi"}]]));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_dotted_key_conflicts_with_an_object_that_changes_or_erases_its_value() -> Result<()> {
     let shop = Shop::start().await?;
     let (object, dotted) = (r#""price": {"net": 5}"#, r#""price.net": 7"#);
