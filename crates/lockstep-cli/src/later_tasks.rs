@@ -195,7 +195,7 @@ impl<'a> LaterTasks<'a> {
     /// Also copies the large payloads that need a repetition.
     async fn fetch_page(&self) -> Result<ArchivePage> {
         let Continuation { request, next_batch_uid, .. } = &self.continuation;
-        let page = self.cluster.read_archive_page(*next_batch_uid, Some(u64::MAX)).await?;
+        let page = self.cluster.read_archive_page(*next_batch_uid, None, Some(u64::MAX)).await?;
         let Some(location) = &page.location else { return Ok(page) };
         let copy_payloads = async {
             for task in page.batches.iter().flat_map(|batch| &batch.tasks) {

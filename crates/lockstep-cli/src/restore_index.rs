@@ -13,7 +13,7 @@ use lockstep_cluster::backup::{IndexSelection, ReplayRequest, Timeline, is_task_
 use lockstep_index::{Engine, EngineOptions, IndexView, Version};
 use lockstep_search::{FetchRequest, fetch_documents};
 use lockstep_tasks::{FIRST_SHARD, TaskState};
-use lockstep_types::{BatchUid, Checkpoint, Placement, TaskUid, WorkContext};
+use lockstep_types::{BatchUid, Checkpoint, Placement, ShardSplit, TaskUid, WorkContext};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -213,8 +213,7 @@ impl IndexRestore<'_> {
             LaterTasks::new(self.client, &engine, scratch.path(), continuation)
         });
         let upload_bytes = MAX_UPLOAD_BYTES.min(max_pinned_bytes);
-        self.upload_index(&version, timeline.get_placement(), upload_bytes, later_tasks.as_mut())
-            .await?;
+        self.upload_index(&version, &timeline, upload_bytes, later_tasks.as_mut()).await?;
 
         let target_uid = new_index_uid.as_ref().unwrap_or(index_uid);
         let swap_task_uid = match &mut later_tasks {
@@ -344,12 +343,35 @@ impl IndexRestore<'_> {
         Ok(())
     }
 
-    /// Returns the request that creates the copy in the shards of `index`, which had `placement`.
-    async fn build_creation(
+    /// Returns the shards that `index` had at the end of `timeline`, changed by every later split.
+    async fn find_last_placement(
         &self,
         index: &IndexView,
-        placement: Option<&Placement>,
-    ) -> Result<TaskRequest> {
+        timeline: &Timeline,
+    ) -> Result<Placement> {
+        let path = "/tasks?types=networkTopologyChange&statuses=succeeded&limit=1000";
+        let tasks = self.submitter.fetch_json(Method::GET, path, None).await?;
+        let mut placement =
+            timeline.get_placement().cloned().unwrap_or(Placement::from_shard(FIRST_SHARD));
+        let (index_uid, has_prices) =
+            (&self.options.selection.index_uid, index.settings().price_list_format.is_some());
+        for task in tasks["results"].as_array().into_iter().flatten().rev() {
+            if task["uid"].as_u64() >= Some(timeline.get_next_task_uid()) {
+                let details = &task["details"];
+                let split = ShardSplit {
+                    source: Deserialize::deserialize(&details["shard"])?,
+                    target: Deserialize::deserialize(&details["newShard"])?,
+                    moved_indexes: Deserialize::deserialize(&details["moveIndexes"])?,
+                    halved_indexes: Deserialize::deserialize(&details["halveIndexes"])?,
+                };
+                placement = split.compute_placement(index_uid, placement, has_prices);
+            }
+        }
+        Ok(placement)
+    }
+
+    /// Returns the request that creates the copy in the shards of `index`, which `timeline` has built.
+    async fn build_creation(&self, index: &IndexView, timeline: &Timeline) -> Result<TaskRequest> {
         let mut creation = json!({"uid": self.copy_uid, "primaryKey": index.primary_key()});
         let status = self.submitter.fetch_json(Method::GET, "/cluster", None).await?;
         let mut shards = serde_json::from_value::<ClusterStatus>(status)?.node.shards;
@@ -364,7 +386,7 @@ impl IndexRestore<'_> {
             shards.len() > 1
                 && self.submitter.fetch_json(Method::GET, &path, None).await?["replicated"] == true
         } else {
-            let placement = placement.cloned().unwrap_or(Placement::from_shard(FIRST_SHARD));
+            let placement = self.find_last_placement(index, timeline).await?;
             shards.retain(|shard| placement.contains(shard.id));
             placement.is_replicated()
         };
@@ -379,7 +401,7 @@ impl IndexRestore<'_> {
     async fn upload_index(
         &self,
         version: &Version,
-        placement: Option<&Placement>,
+        timeline: &Timeline,
         upload_bytes: u64,
         mut later_tasks: Option<&mut LaterTasks<'_>>,
     ) -> Result<()> {
@@ -397,7 +419,7 @@ impl IndexRestore<'_> {
         let index_uid = &self.options.selection.index_uid;
         let index =
             version.get_index(index_uid).context("the backup lacks the index at that task")?;
-        let creation = self.build_creation(index, placement).await?;
+        let creation = self.build_creation(index, timeline).await?;
         let created_at = run_upload_task(creation).await?["enqueuedAt"].take();
         // Versions would make the cluster judge the upload itself.
         let mut settings = index.settings().to_json();

@@ -104,6 +104,7 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
     let _lock = backup.lock_for_reading()?;
     let plan = RestorePlan::new(backup.open_catalog(), until_task, allow_missing_api_keys)?;
     let shard = plan.find_node_shard(&config.cluster)?;
+    plan.check_common_end(shard)?;
     let progress = create_progress_bar(plan.count_bytes(shard))?;
     if shard != FIRST_SHARD {
         let node = open_stopped_node(config, None, Vec::new(), begin_restore)?;
@@ -149,9 +150,8 @@ pub async fn restore_backup(options: RestoreOptions) -> Result<()> {
         }
     }
     // The archive may grow until the command runs on the other shards.
-    let until_task = until_task.or(report.last_task_uid.filter(|_| report.is_last_task_finished));
-    let until_flag = until_task.map_or(String::new(), |uid| format!(" --until-task {uid}"));
-    print_next_steps(&report, &format!("`restore DIR{until_flag}`"), separate_cluster);
+    let uid = report.last_task_uid.unwrap_or_default();
+    print_next_steps(&report, &format!("`restore DIR --until-task {uid}`"), separate_cluster);
     Ok(())
 }
 

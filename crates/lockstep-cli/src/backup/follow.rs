@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lockstep_cluster::backup::{
-    ArchivePage, ArchiveWriter, ArchivedBatch, ArchivedTask, BackupCatalog, BackupError, LastTasks,
-    MemberList,
+    ArchivePage, ArchiveWriter, ArchivedBatch, BackupCatalog, BackupError, LastTasks, MemberList,
+    UnfinishedTaskWriter,
 };
 use lockstep_types::{BatchUid, IndexOperation};
 use serde_json::json;
@@ -38,6 +38,7 @@ pub(super) async fn follow_cluster(
     let mut follower = Follower {
         writer,
         archive,
+        unfinished_tasks: UnfinishedTaskWriter::open(&writer.catalog)?,
         pin_id: None,
         membership: None,
         api_key_change_id: None,
@@ -120,6 +121,7 @@ async fn run_generations(
 struct Follower<'a> {
     writer: &'a BackupWriter,
     archive: ArchiveWriter,
+    unfinished_tasks: UnfinishedTaskWriter,
     pin_id: Option<u64>,
     /// The last that this run has written.
     membership: Option<MemberList>,
@@ -164,8 +166,12 @@ impl Follower<'_> {
         cluster: &RemoteCluster<'_>,
         api_key_revision: &mut Option<u64>,
     ) -> Result<bool> {
-        let last_tasks = LastTasks::from_generation(&self.writer.catalog)?;
-        let page = cluster.read_archive_page(self.get_next_batch_uid(), *api_key_revision).await?;
+        let last_tasks = LastTasks::from_generation(&self.writer.catalog)?
+            .add_unfinished_tasks(&self.unfinished_tasks);
+        let task_uid = Some(self.unfinished_tasks.get_first_requested_uid());
+        let page = cluster
+            .read_archive_page(self.get_next_batch_uid(), task_uid, *api_key_revision)
+            .await?;
         let (location, covered_until, has_more) =
             (page.location.clone(), page.covered_until, page.has_more);
         let has_batches = !page.batches.is_empty();
@@ -173,7 +179,7 @@ impl Follower<'_> {
         if let Some(location) = &location {
             cluster.close_backup(location).await;
         }
-        let pin_id = result?;
+        let (pin_id, has_more_tasks) = result?;
         if has_batches || self.pin_id.is_none() || self.renewed_at.elapsed() >= RENEWAL_INTERVAL {
             // Without a generation that it continues, the archive restores nothing.
             let newest = self.writer.catalog.find_newest_generation()?;
@@ -191,17 +197,17 @@ impl Follower<'_> {
             self.record_gap(retained_uid.filter(|uid| *uid > next_uid).unwrap_or(0));
             (self.pin_id, self.renewed_at) = (Some(pin_id), Instant::now());
         }
-        Ok(has_more)
+        Ok(has_more || has_more_tasks)
     }
 
-    /// Returns the id of the directory's pin.
+    /// Returns the id of the directory's pin, and whether the node has more unfinished tasks.
     async fn store_page(
         &mut self,
         cluster: &RemoteCluster<'_>,
-        page: ArchivePage,
+        mut page: ArchivePage,
         last_tasks: &LastTasks,
         api_key_revision: &mut Option<u64>,
-    ) -> Result<u64> {
+    ) -> Result<(u64, bool)> {
         let catalog = &self.writer.catalog;
         let pin_id = catalog.claim_directory(page.cluster_id, rand::random())?;
         last_tasks.check_page(&page, self.archive.get_end())?;
@@ -212,7 +218,7 @@ impl Follower<'_> {
         if gap_end.is_some() || is_unverified_start {
             check_task_history(catalog, cluster).await?;
         }
-        if let Some(membership) = page.membership
+        if let Some(membership) = page.membership.take()
             && self.membership.as_ref().is_none_or(|stored| stored.members != membership.members)
         {
             catalog.write_membership(&membership)?;
@@ -226,16 +232,15 @@ impl Follower<'_> {
             // A fork has changed the keys without raising their revision. The next page has them.
             *api_key_revision = None;
         }
-        if let Some(list) = page.webhooks {
+        if let Some(list) = page.webhooks.take() {
             catalog.write_webhooks(list)?;
         }
         let tasks =
             page.batches.iter().flat_map(|batch| &batch.tasks).chain(&page.unfinished_tasks);
-        for (file, location) in
-            tasks.filter_map(ArchivedTask::get_payload_file).zip(page.location.iter().cycle())
-        {
+        let files = tasks.filter_map(|task| Some((task.replay.uid, task.get_payload_file()?)));
+        for ((uid, file), location) in files.zip(page.location.iter().cycle()) {
             self.writer.reservations.reserve_file(file.hash).await;
-            if !self.archive.has_unfinished_file(file) {
+            if !self.unfinished_tasks.has_payload_file(uid, file) {
                 cluster.copy_file(location, file, &catalog.directory, "partial-archive").await?;
             }
         }
@@ -248,10 +253,10 @@ impl Follower<'_> {
                 self.record_range_start(batch.uid + 1);
             }
         }
-        self.archive.append_batches(page.batches)?;
-        self.archive.write_unfinished_tasks(page.unfinished_tasks)?;
+        self.archive.append_batches(std::mem::take(&mut page.batches))?;
+        let has_more_tasks = self.unfinished_tasks.write_page(page)?;
         self.writer.reservations.release_files();
-        Ok(pin_id)
+        Ok((pin_id, has_more_tasks))
     }
 
     /// Records that the cluster has released batches before `batch_uid` that the archive lacks.

@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use lockstep_cluster::backup::{
     ArchivePage, BackupDirectory, BackupError, BackupLocation, BackupManifest,
-    CLIENT_VERSION_HEADER, decode_record,
+    CLIENT_VERSION_HEADER, UNFINISHED_TASK_HEADER, decode_record,
 };
 use lockstep_types::versions::ENGINE_VERSION;
-use lockstep_types::{BatchUid, IndexFile};
+use lockstep_types::{BatchUid, IndexFile, TaskUid};
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 use tokio::sync::mpsc;
@@ -70,10 +70,14 @@ impl<'a> RemoteCluster<'a> {
     pub async fn read_archive_page(
         &self,
         first_batch_uid: BatchUid,
+        first_unfinished_uid: Option<TaskUid>,
         api_key_revision: Option<u64>,
     ) -> Result<ArchivePage> {
         let query = [("batch", Some(first_batch_uid)), ("keyRevision", api_key_revision)];
-        let request = self.build_request(Method::GET, "archive").query(&query);
+        let mut request = self.build_request(Method::GET, "archive").query(&query);
+        if let Some(uid) = first_unfinished_uid {
+            request = request.header(UNFINISHED_TASK_HEADER, uid);
+        }
         let bytes = fetch_bytes(request.header(CLIENT_VERSION_HEADER, ENGINE_VERSION)).await?;
         Ok(decode_record(&bytes, "the node's archive page")?)
     }

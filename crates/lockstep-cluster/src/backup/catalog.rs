@@ -5,7 +5,8 @@
 //! | `generations/<number>` | A [`Generation`]. A higher number is newer |
 //! | `manifest` | The generation of a backup of format version 1, which is the oldest |
 //! | `archive/<batch uid>` | Consecutive batches from that uid on |
-//! | `unfinished-tasks` | The last tasks that were slow to finish. Their batches supersede them |
+//! | `unfinished-tasks/<number>` | Tasks that were slow to finish. Their batches supersede them |
+//! | `last-restore` | With shards, the last task of the newest restore, and the shards that it has so far |
 //! | `api-keys` | The newest API keys that any backup has seen |
 //! | `owner` | The cluster of all these, the id of the archive's pin, their last task, the last members and webhooks, and a detected fork |
 //!
@@ -14,18 +15,19 @@
 
 use lockstep_runtime::ClusterId;
 use lockstep_tasks::TaskState;
-use lockstep_types::{BatchUid, Digest, IndexFile, TaskUid};
+use lockstep_types::{BatchUid, Digest, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::directory::BackupDirectory;
-use super::format::{ApiKeys, ArchivedBatch, ArchivedTask, Generation, MemberList, WebhookList};
+use super::format::{ApiKeys, ArchivedBatch, Generation, MemberList, WebhookList};
 use super::store::FILES_NAME;
 use super::{BackupError, migration};
 
 const GENERATIONS_NAME: &str = "generations";
 pub const ARCHIVE_NAME: &str = "archive";
 const API_KEYS_NAME: &str = "api-keys";
-const UNFINISHED_TASKS_NAME: &str = "unfinished-tasks";
+pub const UNFINISHED_TASKS_NAME: &str = "unfinished-tasks";
+pub const LAST_RESTORE_NAME: &str = "last-restore";
 const OWNER_NAME: &str = "owner";
 const VERSION_1_MANIFEST_NAME: &str = "manifest";
 /// New batches are appended to a smaller archive file by replacing it.
@@ -41,6 +43,9 @@ struct Owner {
     /// Whether no record holds a later task. Before release 0.4.0, only a new file was recorded.
     #[serde(default)]
     is_last_task_recorded: bool,
+    /// The last task of the archived batches. Release 0.4.0 omits it.
+    #[serde(default)]
+    archived_task_uid: Option<TaskUid>,
     /// The newest that the archive has seen.
     #[serde(default)]
     membership: Option<MemberList>,
@@ -76,6 +81,7 @@ impl BackupCatalog {
             ARCHIVE_NAME,
             API_KEYS_NAME,
             UNFINISHED_TASKS_NAME,
+            LAST_RESTORE_NAME,
             OWNER_NAME,
             VERSION_1_MANIFEST_NAME,
             FILES_NAME,
@@ -119,6 +125,7 @@ impl BackupCatalog {
                 pin_id: new_pin_id,
                 recorded_task_uid: None,
                 is_last_task_recorded: false,
+                archived_task_uid: None,
                 membership: None,
                 webhooks: None,
                 has_forked: false,
@@ -133,6 +140,11 @@ impl BackupCatalog {
     pub(super) fn read_recorded_task_uid(&self) -> Result<Option<TaskUid>, BackupError> {
         let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
         Ok(owner.and_then(|owner| owner.recorded_task_uid))
+    }
+
+    pub(super) fn read_archived_task_uid(&self) -> Result<Option<TaskUid>, BackupError> {
+        let owner: Option<Owner> = self.directory.read_record(OWNER_NAME)?;
+        Ok(owner.and_then(|owner| owner.archived_task_uid))
     }
 
     /// Whether the backup is known to have held no task from `uid` on, even in a damaged record.
@@ -155,7 +167,11 @@ impl BackupCatalog {
 
     /// Call this after writing the record that holds task `uid`. With `is_last`, no earlier record
     /// holds a later task than the recorded one.
-    fn record_task_uid(&self, uid: Option<TaskUid>, is_last: bool) -> Result<(), BackupError> {
+    pub(super) fn record_task_uid(
+        &self,
+        uid: Option<TaskUid>,
+        is_last: bool,
+    ) -> Result<(), BackupError> {
         self.update_owner(|owner| {
             owner.recorded_task_uid = owner.recorded_task_uid.max(uid);
             owner.is_last_task_recorded |= is_last;
@@ -364,25 +380,12 @@ impl BackupCatalog {
         Ok(None)
     }
 
-    /// Returns none for a corrupt record, which counts as missing.
-    pub(super) fn read_unfinished_tasks(&self) -> Result<Vec<ArchivedTask>, BackupError> {
-        match self.directory.read_record(UNFINISHED_TASKS_NAME) {
-            Err(BackupError::Corrupt(_) | BackupError::Unsupported { .. }) => Ok(Vec::new()),
-            result => Ok(result?.unwrap_or_default()),
-        }
-    }
-
     pub fn open_archive(&self) -> Result<ArchiveWriter, BackupError> {
         let end = self.read_last_batch()?.map(|batch| (batch.uid, batch.digest));
-        Ok(ArchiveWriter {
-            catalog: self.clone(),
-            open_batches: Vec::new(),
-            end,
-            unfinished_tasks: Vec::new(),
-        })
+        Ok(ArchiveWriter { catalog: self.clone(), open_batches: Vec::new(), end })
     }
 
-    fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {
+    pub(super) fn list_numbers(&self, name: &str) -> Result<Vec<u64>, BackupError> {
         Ok(self
             .directory
             .store
@@ -398,32 +401,12 @@ pub struct ArchiveWriter {
     /// The content of the last file while it is small.
     open_batches: Vec<ArchivedBatch>,
     end: Option<(BatchUid, Digest)>,
-    /// Those that this writer has last stored.
-    unfinished_tasks: Vec<ArchivedTask>,
 }
 
 impl ArchiveWriter {
     /// The uid and the digest of the last archived batch.
     pub fn get_end(&self) -> Option<(BatchUid, Digest)> {
         self.end
-    }
-
-    /// Whether the stored unfinished tasks name `file`, so that it is stored too.
-    pub fn has_unfinished_file(&self, file: IndexFile) -> bool {
-        self.unfinished_tasks.iter().any(|task| task.get_payload_file() == Some(file))
-    }
-
-    /// Durably stores the `tasks` that follow the archived batches. Their payload files are all written.
-    pub fn write_unfinished_tasks(&mut self, tasks: Vec<ArchivedTask>) -> Result<(), BackupError> {
-        let Some(last) = tasks.last().filter(|_| tasks != self.unfinished_tasks) else {
-            return Ok(());
-        };
-        // A failed write may have taken effect.
-        self.unfinished_tasks.clear();
-        self.catalog.directory.write_record(UNFINISHED_TASKS_NAME, &tasks)?;
-        self.catalog.record_task_uid(Some(last.replay.uid), false)?;
-        self.unfinished_tasks = tasks;
-        Ok(())
     }
 
     /// Durably appends `batches`, whose payload files are all written.
@@ -443,6 +426,11 @@ impl ArchiveWriter {
             self.catalog.directory.write_record(&name, &content)? < MIN_ARCHIVE_FILE_BYTES;
         self.open_batches = if is_small { content } else { Vec::new() };
         self.end = end;
-        self.catalog.record_task_uid(last_task_uid, true)
+        self.catalog.update_owner(|owner| {
+            owner.recorded_task_uid = owner.recorded_task_uid.max(last_task_uid);
+            owner.is_last_task_recorded = true;
+            owner.archived_task_uid = last_task_uid;
+            true
+        })
     }
 }

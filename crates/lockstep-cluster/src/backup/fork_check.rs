@@ -17,6 +17,7 @@ use super::catalog::BackupCatalog;
 use super::format::{
     ApiKeys, ArchivePage, ArchivedBatch, Generation, find_enqueued_at, get_enqueued_at,
 };
+use super::unfinished_tasks::UnfinishedTaskWriter;
 
 fn build_fork_error(cause: String) -> BackupError {
     BackupError::Unusable(format!(
@@ -74,7 +75,8 @@ impl LastTasks {
         })
     }
 
-    /// Also reads the last task of the archive. A damaged archive must not prevent a new generation.
+    /// Also reads the last finished and unfinished task of the archive. A damaged archive must not
+    /// prevent a new generation.
     pub fn from_directory(catalog: &BackupCatalog) -> Result<Self, BackupError> {
         let Self { catalog, mut tasks, api_keys } = Self::from_generation(catalog)?;
         // Before release 0.3.0, only the task state of a generation had the timestamp.
@@ -87,7 +89,14 @@ impl LastTasks {
         let batch = catalog.read_last_batch().ok().flatten();
         let task = batch.and_then(|mut batch| batch.tasks.pop());
         tasks.extend(task.map(|task| (task.replay.uid, get_enqueued_at(&task.replay))));
+        let unfinished = UnfinishedTaskWriter::open(&catalog).ok();
+        tasks.extend(unfinished.and_then(|writer| writer.list_timestamps().next_back()));
         Ok(Self { catalog, tasks, api_keys })
+    }
+
+    pub fn add_unfinished_tasks(mut self, writer: &UnfinishedTaskWriter) -> Self {
+        self.tasks.extend(writer.list_timestamps());
+        self
     }
 
     pub fn is_empty(&self) -> bool {
@@ -195,10 +204,10 @@ impl LastTasks {
         {
             return self.reject_fork(format!("the cluster has lost the archived batch {uid}"));
         }
-        self.check_tasks(page.next_task_uid, |uid| {
-            let mut tasks = page.batches.iter().flat_map(|batch| &batch.tasks);
-            get_enqueued_at(&tasks.find(|task| task.replay.uid == uid)?.replay)
-        })?;
+        let tasks =
+            page.batches.iter().flat_map(|batch| &batch.tasks).chain(&page.unfinished_tasks);
+        let tasks = BTreeMap::from_iter(tasks.map(|task| (task.replay.uid, &task.replay)));
+        self.check_tasks(page.next_task_uid, |uid| get_enqueued_at(tasks.get(&uid)?))?;
         page.api_keys.iter().try_for_each(|keys| self.check_api_keys(keys, false))
     }
 }

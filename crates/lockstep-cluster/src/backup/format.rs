@@ -272,15 +272,24 @@ impl WebhookList {
 /// The request header with the `ENGINE_VERSION` of an archive's client. Release 0.2.0 sends none.
 pub const CLIENT_VERSION_HEADER: &str = "lockstep-client-version";
 
+/// The request header with the first unfinished task that a page should have. Release 0.4.0 ignores it,
+/// and would refuse a query parameter.
+pub const UNFINISHED_TASK_HEADER: &str = "lockstep-unfinished-task";
+
 /// A node's answer to a request for the batches from some uid on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ArchivePage {
     pub cluster_id: Option<ClusterId>,
     /// Consecutive. They begin later than requested if the cluster has released some.
     pub batches: Vec<ArchivedBatch>,
-    /// The acknowledged tasks after `batches`, if they are slow to finish. Each has its engine version.
+    /// Consecutive acknowledged tasks after `batches`, from the requested one on, if the first
+    /// unfinished task is slow. Each has its engine version.
     #[serde(default)]
     pub unfinished_tasks: Vec<ArchivedTask>,
+    /// The number of unfinished tasks without an operation before the requested one. It grows when one
+    /// is canceled or failed.
+    #[serde(default)]
+    pub omitted_no_op_count: Option<u64>,
     /// The digest of the batch before the requested one, if the node still knows it.
     pub previous_digest: Option<Digest>,
     /// How far the cluster's history reaches. A node of release 0.2.0 sends neither field.

@@ -16,7 +16,7 @@ use lockstep_types::{
 
 use super::BackupError;
 use super::founding_check::check_old_founders;
-use super::index_rebuild::read_task_payload;
+use super::index_rebuild::{read_task_payload, verify_other_payloads};
 use super::restore_plan::{HistoryEnd, RestorePlan};
 use super::shard_survivor::find_first_replayable_task;
 use crate::consensus::{found_cluster, load_task_state};
@@ -47,8 +47,6 @@ pub struct RecoveryReport {
     pub other_shards: BTreeMap<ShardId, Vec<String>>,
     /// For each of `other_shards`, the first task that the index of its member may lack.
     pub first_replayed_uids: BTreeMap<ShardId, TaskUid>,
-    /// Whether the backup has a finished batch that ends with `last_task_uid`.
-    pub is_last_task_finished: bool,
     /// The origins of the webhooks that a restore has kept, or has left out.
     pub webhook_origins: Vec<String>,
     /// Why a restore could not start from a newer generation.
@@ -106,6 +104,7 @@ impl StoppedNode {
                      cluster or an earlier restore may have reached it"
                 )));
             }
+            verify_other_payloads(plan)?;
             let position = self.rebuild_index(plan, FIRST_SHARD, &report_progress)?;
             // The new cluster applies the unfinished tasks, so that an operator can still fail one.
             plan.state.release_unused_payloads();
@@ -117,6 +116,7 @@ impl StoppedNode {
             }
             Ok((next_task_uid, position, contents))
         })?;
+        plan.record_end(FIRST_SHARD)?;
         let payloads = self.open_payload_store().await?;
         for (id, content) in contents {
             payloads.import_payload(id, content).await?;
@@ -127,20 +127,13 @@ impl StoppedNode {
         if !keeps_webhooks {
             state.replace_webhooks(Vec::new());
         }
-        let is_last_task_finished = position.map(|it| it.task_uid) == state.last_task_uid();
         let report = if state.is_sharded() {
             let floor = position.map(|position| position.batch_uid);
             self.found_with_shards(state, floor, &payloads, next_task_uid).await?
         } else {
             self.found_from_state(state, position, &payloads, next_task_uid).await?
         };
-        Ok(RecoveryReport {
-            revocations_known_until,
-            is_last_task_finished,
-            webhook_origins,
-            skipped_damage,
-            ..report
-        })
+        Ok(RecoveryReport { revocations_known_until, webhook_origins, skipped_damage, ..report })
     }
 
     /// Builds the index of `shard` in an empty data directory. The node then joins the restored
@@ -154,6 +147,7 @@ impl StoppedNode {
         let (plan, position) = self
             .retry_after_damage(plan, |plan| self.rebuild_index(plan, shard, &report_progress))?;
         plan.check_end_unchanged()?;
+        plan.record_end(shard)?;
         let last_task_uid = position.map(|position| position.task_uid);
         Ok(RecoveryReport {
             last_task_uid,

@@ -2,23 +2,25 @@
 //!
 //! Payloads are read from the backup and never stored, so the data directory holds only the index.
 
-use lockstep_tasks::{ReplayBatch, TaskState};
+use std::collections::BTreeSet;
+
+use lockstep_tasks::{FIRST_SHARD, ReplayBatch, TaskState};
 use lockstep_types::{AppliedPosition, BatchInput, ShardId, TaskInput, VerifiedPayload};
 
 use super::BackupError;
 use super::founding::StoppedNode;
 use super::restore_plan::{RestorePlan, format_loss_advice};
-use crate::replica::{DigestCheck, count_batches, verify_position};
+use crate::replica::{DigestCheck, count_batches, count_tasks, verify_position};
 
 /// A new batch ends with the task that reaches this size.
 const MAX_BATCH_PAYLOAD_BYTES: u64 = 16 << 20;
-/// Either limit causes merges and a checkpoint, which release the files that tasks have replaced.
+/// Either limit causes a checkpoint, which releases the files that tasks have replaced.
 const CHECKPOINT_INTERVAL_BYTES: u64 = 32 << 20;
 const CHECKPOINT_INTERVAL_TASK_COUNT: usize = 2048;
 
 impl StoppedNode {
-    /// Gives the engine the state of `shard` after the last task of `plan` that had finished in the
-    /// old cluster, and finishes those tasks in the plan's state. Returns the committed position.
+    /// Gives the engine the state of `shard` after the last task of `plan` that the old cluster had
+    /// finished or decided, and finishes those tasks in the plan's state. Returns the committed position.
     pub(super) fn rebuild_index(
         &self,
         plan: &mut RestorePlan,
@@ -40,6 +42,7 @@ impl StoppedNode {
             }
             let is_replayed = |batch: &&ReplayBatch| {
                 batch.digest.is_some()
+                    || batch.get_decision().is_some()
                     || (batch.sharded.is_none() && batch.last_task_uid < plan.first_unfinished_uid)
             };
             let Some(batch) = plan.state.get_replay_batch(uid).filter(is_replayed).cloned() else {
@@ -55,8 +58,11 @@ impl StoppedNode {
                 None => self.engine.stage_batch(&input)?,
             };
             self.engine.publish_batches(uid);
+            // The size of a payload does not bound the files that its task replaces.
+            (self.compact_index)()?;
             position = Some(result.position);
             if batch.digest.is_none() {
+                let result = batch.get_decision().map_or(result, |it| it.result.clone());
                 let finish = plan.state.finish_recovered_batch(result, now);
                 finish.map_err(|error| BackupError::Unusable(error.message))?;
             }
@@ -68,7 +74,6 @@ impl StoppedNode {
             if pending_bytes >= CHECKPOINT_INTERVAL_BYTES
                 || pending_task_count >= CHECKPOINT_INTERVAL_TASK_COUNT
             {
-                (self.compact_index)()?;
                 self.commit_index(&plan.state)?;
                 (pending_bytes, pending_task_count) = (0, 0);
             }
@@ -90,6 +95,24 @@ impl StoppedNode {
         }
         Ok(self.engine.commit_checkpoint(&checkpoint)?)
     }
+}
+
+/// Fails if a member of another shard could not read a payload that it needs to reach the end of `plan`.
+pub(super) fn verify_other_payloads(plan: &mut RestorePlan) -> Result<(), BackupError> {
+    let mut uids = BTreeSet::new();
+    for shard in plan.state.list_shards().filter(|shard| *shard != FIRST_SHARD) {
+        let first_uid = count_tasks(plan.find_checkpoint(shard).map(|it| it.position));
+        let tasks = plan.state.get_replay_tasks_from(first_uid).filter(|task| {
+            task.uid < plan.state.count_decided_tasks()
+                && task.payload.is_some()
+                && plan.state.is_payload_needed(task, shard)
+        });
+        uids.extend(tasks.map(|task| task.uid));
+    }
+    let timeline = plan.timeline.clone();
+    uids.into_iter().try_for_each(|uid| read_task_payload(plan, uid).map(drop))?;
+    plan.timeline = timeline;
+    Ok(())
 }
 
 /// `shard` is the node's shard after `batch`.
@@ -129,7 +152,8 @@ pub(super) fn read_task_payload(
         let first_lost_uid = batch.map_or(uid, |batch| batch.first_task_uid);
         let gaps = plan.state.skipped_task_uids();
         let gap = gaps.iter().find(|gap| gap.end == first_lost_uid);
-        let advice = format_loss_advice(gap.map_or(first_lost_uid, |gap| gap.start).checked_sub(1));
+        let last_uid = gap.map_or(first_lost_uid, |gap| gap.start).checked_sub(1);
+        let advice = format_loss_advice(last_uid, batch.is_some());
         BackupError::Unusable(format!("the payload of task {uid} is unusable: {cause}{advice}"))
     })
 }

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `format`, `migration`, `repetition`, `shard_checkpoints` | What nodes send and directories hold |
 //! | `source`, `held_files`, `pins`, `index_replay` | A running node |
-//! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `pruning`, `restore_plan` | A backup directory |
+//! | `store`, `disk_store`, `directory`, `catalog`, `timeline`, `fork_check`, `pruning`, `unfinished_tasks`, `restore_plan`, `restore_end` | A backup directory |
 //! | `founding`, `founding_check`, `index_rebuild`, `shard_survivor` | A stopped node |
 
 mod catalog;
@@ -25,22 +25,27 @@ mod migration;
 mod pins;
 mod pruning;
 mod repetition;
+mod restore_end;
 mod restore_plan;
 mod shard_checkpoints;
 mod shard_survivor;
 mod source;
 mod store;
 mod timeline;
+mod unfinished_tasks;
 
 use std::io;
 use std::path::PathBuf;
 
-pub use catalog::{ARCHIVE_NAME, ArchiveWriter, BackupCatalog};
+pub use catalog::{
+    ARCHIVE_NAME, ArchiveWriter, BackupCatalog, LAST_RESTORE_NAME, UNFINISHED_TASKS_NAME,
+};
 pub use directory::{BackupDirectory, BackupFileWriter};
 pub use fork_check::{LastTasks, is_task_in_history};
 pub use format::{
     ApiKeys, ArchivePage, ArchivedBatch, ArchivedTask, BackupLocation, BackupManifest,
-    CLIENT_VERSION_HEADER, Generation, MemberList, WebhookList, decode_record, encode_record,
+    CLIENT_VERSION_HEADER, Generation, MemberList, UNFINISHED_TASK_HEADER, WebhookList,
+    decode_record, encode_record,
 };
 pub use founding::{RecoveryReport, StoppedNode};
 pub use index_replay::ReplayProgress;
@@ -54,6 +59,7 @@ pub use shard_checkpoints::ShardCheckpoints;
 pub use source::BackupSource;
 pub use store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
 pub use timeline::{IndexSelection, Timeline};
+pub use unfinished_tasks::UnfinishedTaskWriter;
 
 use crate::StartError;
 

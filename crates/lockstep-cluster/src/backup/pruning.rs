@@ -39,11 +39,15 @@ impl BackupCatalog {
         }
         let first_uids = generations.iter().map(|generation| generation.get_replay_start().0);
         let first_uid = first_uids.min().expect("the newest generation is kept");
-        // A task moves from this record to the archive, so the archive is listed after it.
-        let unfinished_tasks = self.read_unfinished_tasks()?;
+        // A task moves from these records to the archive, so the archive is listed after it.
+        let mut unfinished_files = Vec::new();
+        self.visit_unfinished_records(|_, tasks| {
+            unfinished_files
+                .extend(tasks.iter().flatten().filter_map(ArchivedTask::get_payload_file));
+        })?;
         let (removed_uids, kept_archive_uids) = self.split_archive_files(first_uid)?;
         let files = generations.iter().flat_map(|generation| generation.manifest.list_files());
-        let files = files.chain(unfinished_tasks.iter().filter_map(ArchivedTask::get_payload_file));
+        let files = files.chain(unfinished_files);
         let format_name = |uid| format_record_name(ARCHIVE_NAME, uid);
         Ok(PruningPlan {
             removed_generations: names,

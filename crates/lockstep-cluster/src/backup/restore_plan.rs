@@ -102,8 +102,9 @@ impl RestorePlan {
                  generation, delete that file"
             ))
         })?;
+        let unfinished_tasks = catalog.read_unfinished_tasks()?;
         let (mut tasks, mut state, skipped) = open_intact_generation(&catalog, &request)?;
-        tasks.include_unfinished_tasks()?;
+        tasks.include_unfinished_tasks(unfinished_tasks);
         let recorded_uid = recorded_uid.max(skipped.last_task_uid);
         let (timeline, generation_timestamp) = (tasks.clone(), state.last_timestamp());
         let mut batches = Vec::new();
@@ -120,14 +121,16 @@ impl RestorePlan {
                 }
                 Ok(None) | Err(BackupError::Gap(_)) => {
                     let cause = skipped.causes.last().map_or(
-                        "a file in archive/ or generations/, or `unfinished-tasks`, is missing or was never written",
+                        "a file in archive/, generations/ or unfinished-tasks/ is missing or was never written",
                         String::as_str,
                     );
-                    return Err(build_gap_error(&state, cause));
+                    return Err(build_gap_error(&state, &batches, cause));
                 }
                 Err(error) => {
                     let cause = error.describe_damage();
-                    return Err(cause.map_or(error, |cause| build_gap_error(&state, &cause)));
+                    return Err(
+                        cause.map_or(error, |cause| build_gap_error(&state, &batches, &cause))
+                    );
                 }
             };
             let replay = ReplayTask { engine_version: Some(engine_version), ..task.replay };
@@ -189,6 +192,10 @@ impl RestorePlan {
             skipped_damage: skipped.causes,
             request,
         })
+    }
+
+    pub(super) fn has_until_task(&self) -> bool {
+        self.request.until_uid.is_some()
     }
 
     /// Fails if the plan restores through the end of the backup, and a writer has moved that end.
@@ -273,14 +280,22 @@ fn open_intact_generation(
             }
         };
         let last_uid = generation.last_task_uid;
-        if request.until_uid.is_some_and(|uid| last_uid > Some(uid)) {
-            cause = describe_young_generation(&generation);
+        let is_too_young = |uid| request.until_uid.is_some_and(|until_uid| uid > Some(until_uid));
+        // With shards, a restore aborts the undecided tasks, which only the task state identifies.
+        let checkpoints = generation.manifest.list_checkpoints();
+        let has_shards = checkpoints.0.len() > 1;
+        if is_too_young(if has_shards { checkpoints.get_last_task_uid() } else { last_uid }) {
+            cause = describe_young_generation(last_uid);
             continue;
         }
         let files = generation.manifest.list_files();
         let damage = match files.iter().find_map(|file| request.damaged_files.get(file)) {
             Some(damage) => damage.clone(),
             None => match Timeline::from_generation(catalog, generation) {
+                Ok((_, state)) if has_shards && is_too_young(state.get_last_decided_task_uid()) => {
+                    cause = describe_young_generation(state.get_last_decided_task_uid());
+                    continue;
+                }
                 Ok((timeline, state)) => return Ok((timeline, state, skipped)),
                 Err(error) => error.describe_damage().ok_or(error)?,
             },
@@ -311,22 +326,33 @@ fn recover_decisions(
         ),
         (Ok(()), _) => return Ok(()),
     };
-    let advice = state.last_finished_position().map_or(String::new(), |position| {
-        format!("; to restore the batches before that, use `--until-task {}`", position.task_uid)
+    let advice = state.get_last_decided_task_uid().map_or(String::new(), |uid| {
+        format!("; to restore the batches before that, use `--until-task {uid}`")
     });
     Err(BackupError::Unusable(cause + &advice))
 }
 
 /// `last_uid` is the last task that can be restored.
-pub(super) fn format_loss_advice(last_uid: Option<TaskUid>) -> String {
+pub(super) fn format_loss_advice(last_uid: Option<TaskUid>, has_shards: bool) -> String {
+    let scope = if has_shards {
+        " on the voter and on every other shard, also if already restored"
+    } else {
+        ""
+    };
     last_uid.map_or(String::new(), |uid| {
-        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`")
+        format!("; to accept the loss of every task after {uid}, add `--until-task {uid}`{scope}")
     })
 }
 
-/// `state` has the tasks before the gap.
-fn build_gap_error(state: &TaskState, cause: &str) -> BackupError {
-    let advice = format_loss_advice(state.last_task_uid());
+/// `state` has the tasks before the gap, and lacks the decisions of the archived `batches`.
+fn build_gap_error(state: &TaskState, batches: &[RecoveredBatch], cause: &str) -> BackupError {
+    let has_shards = state.is_sharded() || batches.iter().any(|batch| batch.sharded.is_some());
+    let archived_uid = batches.last().map(|batch| batch.position.task_uid);
+    let last_uid = match has_shards {
+        true => state.get_last_decided_task_uid().max(archived_uid),
+        false => state.last_task_uid(),
+    };
+    let advice = format_loss_advice(last_uid, has_shards);
     BackupError::Unusable(format!(
         "the backup has a gap at task {}: {cause}{advice}",
         state.next_task_uid()

@@ -151,11 +151,12 @@ impl BackupSource {
         result.map_err(|_| build_unavailable_error("its log does not confirm every checkpoint"))
     }
 
-    /// Returns finished batches from `first_uid` on, and the API keys if they are newer than
-    /// `api_key_revision`.
+    /// Returns finished batches from `first_uid` on, unfinished tasks from `first_task_uid` on, and the
+    /// API keys if they are newer than `api_key_revision`.
     pub async fn read_archive_page(
         &self,
         first_uid: BatchUid,
+        first_task_uid: Option<TaskUid>,
         api_key_revision: Option<u64>,
     ) -> Result<ArchivePage, ApiError> {
         let started_at = self.node.replica.context.clock.get_time_micros();
@@ -166,8 +167,8 @@ impl BackupSource {
         let mut page = self.node.read_state(|state| {
             let mut page = build_archive_page(state, first_uid);
             page.covered_until = Some(page.covered_until.unwrap_or(started_at).min(started_at));
-            if !page.has_more {
-                page.unfinished_tasks = list_unfinished_tasks(state, started_at);
+            if let Some(uid) = first_task_uid.filter(|_| !page.has_more) {
+                add_unfinished_tasks(&mut page, state, uid, started_at);
             }
             let are_keys_newer = Some(state.api_key_revision()) > api_key_revision;
             page.api_keys = are_keys_newer.then(|| ApiKeys::from_state(state));
@@ -230,13 +231,21 @@ fn build_archived_task(state: &TaskState, task: &ReplayTask) -> ArchivedTask {
 }
 
 /// With shards, a task is only acknowledged once they have computed it, so none waits for indexing.
-fn list_unfinished_tasks(state: &TaskState, now: TimestampMicros) -> Vec<ArchivedTask> {
+fn add_unfinished_tasks(
+    page: &mut ArchivePage,
+    state: &TaskState,
+    first_uid: TaskUid,
+    now: TimestampMicros,
+) {
     let mut tasks = state.get_replay_tasks_from(state.next_unfinished_task_uid()).peekable();
     // Another node's clock has set the timestamp, and may be ahead.
     let is_slow = |task: &&ReplayTask| now.abs_diff(task.enqueued_at) >= MIN_UNFINISHED_AGE_MICROS;
     if state.uses_decisions() || !tasks.peek().is_some_and(is_slow) {
-        return Vec::new();
+        return;
     }
+    let omitted_tasks = std::iter::from_fn(|| tasks.next_if(|task| task.uid < first_uid));
+    page.omitted_no_op_count =
+        Some(omitted_tasks.filter(|it| it.operation.is_none()).count() as u64);
     let mut inline_bytes = 0;
     let tasks = tasks.take(MAX_PAGE_TASK_COUNT).take_while(|task| {
         let size_bytes = task.payload.map(|payload| payload.size_bytes);
@@ -250,7 +259,7 @@ fn list_unfinished_tasks(state: &TaskState, now: TimestampMicros) -> Vec<Archive
             version.or(task.engine_version).or(Some(state.cluster_version()));
         archived
     };
-    tasks.map(build_task).collect()
+    page.unfinished_tasks = tasks.map(build_task).collect();
 }
 
 /// Leaves `covered_until` at the time of the first task that the page lacks.

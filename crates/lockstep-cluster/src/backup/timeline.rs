@@ -56,8 +56,8 @@ pub(super) fn describe_failed_replay(task_uid: TaskUid, cause: &str) -> String {
     )
 }
 
-pub(super) fn describe_young_generation(oldest: &Generation) -> String {
-    let uid = oldest.last_task_uid.unwrap_or_default();
+pub(super) fn describe_young_generation(last_uid: Option<TaskUid>) -> String {
+    let uid = last_uid.unwrap_or_default();
     format!("no generation is old enough: the oldest was taken at task {uid}")
 }
 
@@ -112,7 +112,7 @@ impl Timeline {
             if is_suitable(&generation) {
                 return Self::from_generation(catalog, generation);
             }
-            cause = describe_young_generation(&generation);
+            cause = describe_young_generation(generation.last_task_uid);
         }
         Err(BackupError::Unusable(cause))
     }
@@ -162,9 +162,8 @@ impl Timeline {
     }
 
     /// Continues the timeline with the tasks that were archived before they finished.
-    pub(super) fn include_unfinished_tasks(&mut self) -> Result<(), BackupError> {
-        self.pending_tasks = self.catalog.read_unfinished_tasks()?.into();
-        Ok(())
+    pub(super) fn include_unfinished_tasks(&mut self, tasks: Vec<ArchivedTask>) {
+        self.pending_tasks = tasks.into();
     }
 
     /// Returns the pending task `uid` if it continues the tasks before it, or shows that `known` was

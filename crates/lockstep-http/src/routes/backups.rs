@@ -2,7 +2,8 @@
 
 use lockstep_cluster::TaskRequest;
 use lockstep_cluster::backup::{
-    BackupLocation, CLIENT_VERSION_HEADER, ReplayRequest, encode_record, redirect_operation,
+    BackupLocation, CLIENT_VERSION_HEADER, ReplayRequest, UNFINISHED_TASK_HEADER, encode_record,
+    redirect_operation,
 };
 use lockstep_index::SettingsPatch;
 use lockstep_ingest::payload::PayloadValidator;
@@ -84,9 +85,12 @@ fn parse_number(request: &Request, name: &str) -> ApiResult<Option<u64>> {
     request.query.parse_with(name, ErrorCode::BadRequest, parse_integer)
 }
 
+fn parse_header<T: std::str::FromStr>(request: &Request, name: &str) -> Option<T> {
+    request.head.headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
 fn get_client_version(request: &Request) -> u32 {
-    let header = request.head.headers.get(CLIENT_VERSION_HEADER);
-    header.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(2)
+    parse_header(request, CLIENT_VERSION_HEADER).unwrap_or(2)
 }
 
 fn build_old_client_error(subject: &str) -> ApiError {
@@ -130,10 +134,11 @@ pub(super) async fn close_backup(api: &Api, request: &mut Request, _: &Access) -
 
 pub(super) async fn read_archive(api: &Api, request: &mut Request, _: &Access) -> ApiResult {
     let batch_uid = parse_number(request, "batch")?.unwrap_or(0);
+    let task_uid = parse_header(request, UNFINISHED_TASK_HEADER);
     let key_revision = parse_number(request, "keyRevision")?;
     let key = request.credential.get_key_identity();
     let page = api.call_node(|node| async move {
-        let page = node.backups().read_archive_page(batch_uid, key_revision).await?;
+        let page = node.backups().read_archive_page(batch_uid, task_uid, key_revision).await?;
         if let Some(location) = &page.location {
             node.backups().set_owner(location, key);
         }

@@ -352,9 +352,10 @@ async fn archive_has_the_acknowledged_tasks_that_are_not_applied_yet() -> Result
     cluster.wipe_disk(0)?;
     run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
     cluster.verify_convergence().await?;
+    client.wait_for_task(last_uid).await?;
     assert_eq!(read_ids(&client).await?, Vec::from_iter(0..401));
 
-    fs::remove_file(Path::new(&path).join("unfinished-tasks"))?;
+    fs::remove_dir_all(Path::new(&path).join("unfinished-tasks"))?;
     cluster.wipe_disk(0)?;
     let error = run_on_data_directory(&cluster, 0, &["restore", &path]).await.unwrap_err();
     assert_eq!(parse_number_after(&error.to_string(), "add `--until-task ")?, uid - 2);

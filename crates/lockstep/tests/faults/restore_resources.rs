@@ -58,7 +58,7 @@ async fn restore_needs_no_disk_for_the_archived_payloads() -> Result<()> {
     Ok(())
 }
 
-fn list_files(cluster: &Cluster) -> Result<BTreeSet<PathBuf>> {
+pub fn list_files(cluster: &Cluster) -> Result<BTreeSet<PathBuf>> {
     let entries = fs::read_dir(Path::new(&get_backup_path(cluster)).join("files"))?;
     Ok(entries.flatten().map(|entry| entry.path()).collect())
 }

@@ -35,6 +35,9 @@ struct Link {
     /// Whether requests that delete objects never complete, and whether one has been.
     holds_deletions: AtomicBool,
     has_held_deletion: AtomicBool,
+    /// Whether the next request that deletes files is reset, and stored with the server's address.
+    delays_deletion: AtomicBool,
+    delayed_deletion: std::sync::OnceLock<(SocketAddr, Vec<u8>)>,
 }
 
 struct S3Server {
@@ -62,6 +65,21 @@ async fn forward_connection(mut client: TcpStream, address: SocketAddr, link: &L
             {
                 link.has_held_deletion.store(true, SeqCst);
                 return Ok(true);
+            }
+            if buffer[..length].starts_with(b"POST /backups?delete")
+                && link.delays_deletion.load(SeqCst)
+            {
+                let mut request = buffer[..length].to_vec();
+                while !request.ends_with(b"</Delete>") {
+                    request.push(client_reader.read_u8().await?);
+                }
+                if String::from_utf8_lossy(&request).contains("/files/") {
+                    link.delays_deletion.store(false, SeqCst);
+                    drop(link.delayed_deletion.set((address, request)));
+                    break;
+                }
+                server_writer.write_all(&request).await?;
+                continue;
             }
             if let nanos @ 1.. = link.nanos_per_byte.load(SeqCst) {
                 tokio::time::sleep(Duration::from_nanos(nanos * length as u64)).await;
@@ -398,4 +416,37 @@ async fn upload_that_takes_over_30_seconds_is_sent_once() -> Result<()> {
     restore_cluster(&mut cluster, &[]).await?;
     assert_eq!(read_ids(&client).await?, [0]);
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+#[should_panic(expected = "is missing")]
+async fn late_deletion_spares_a_file_that_was_uploaded_again() {
+    let restore_after_late_deletion = async || -> Result<()> {
+        let server = start_s3_server().await?;
+        let mut cluster = server.start_cluster("200").await?;
+        let client = cluster.get_client(0);
+        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+        wait_for_archive(&cluster).await?;
+        add_padded_part(&client, 100_000).await?;
+        wait_for_archive(&cluster).await?;
+        follower.kill().await?;
+        // The next run begins another archive file, so that the first can be deleted.
+        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+        wait_for_archive(&cluster).await?;
+        follower.kill().await?;
+        server.link.delays_deletion.store(true, SeqCst);
+        server.spawn_backup(&client.url, &["--keep-generations", "1"])?.wait().await?;
+
+        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+        add_padded_part(&client, 100_000).await?;
+        wait_for_archive(&cluster).await?;
+        follower.kill().await?;
+        let (address, request) = server.link.delayed_deletion.get().context("no deletion")?;
+        let mut connection = TcpStream::connect(address).await?;
+        connection.write_all(request).await?;
+        connection.read_u8().await?;
+        restore_cluster(&mut cluster, &[]).await
+    };
+    restore_after_late_deletion().await.unwrap();
 }

@@ -5,7 +5,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use lockstep_cluster::backup::{
-    ARCHIVE_NAME, BackupError, BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name,
+    ARCHIVE_NAME, BackupError, BackupStore, ChunkVisitor, FILES_NAME, FileOutput,
+    LAST_RESTORE_NAME, UNFINISHED_TASKS_NAME, format_file_name,
 };
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use object_store::ObjectStoreExt;
@@ -91,7 +92,9 @@ impl BucketStore {
 
     /// Whether reads of `name` are repeated often enough to be cached.
     fn is_cached(&self, name: &str) -> bool {
-        self.lease.is_some() && !name.starts_with(ARCHIVE_NAME) && name != FILES_NAME
+        self.lease.is_some()
+            && ![ARCHIVE_NAME, UNFINISHED_TASKS_NAME].iter().any(|prefix| name.starts_with(prefix))
+            && name != FILES_NAME
     }
 }
 
@@ -122,7 +125,10 @@ impl BackupStore for BucketStore {
 
     fn write_record(&self, name: &str, bytes: Vec<u8>) -> Result<(), BackupError> {
         let previous = self.read_object(name)?;
-        self.check_lease()?;
+        // Only restores write and read this record.
+        if name != LAST_RESTORE_NAME {
+            self.check_lease()?;
+        }
         let result = self.bucket.replace_object(name, previous.as_ref(), bytes.into());
         self.cache.lock().unwrap().record_change(name, result.as_ref().ok().cloned().flatten());
         result?.map(drop).ok_or_else(|| BackupError::Io {
