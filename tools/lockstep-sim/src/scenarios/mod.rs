@@ -100,6 +100,15 @@ fn run_configured_cluster(
     configure: impl Fn(&mut ClusterConfig) + Copy + Send + std::panic::UnwindSafe + 'static,
     scenario: fn(&mut Simulation, usize, &[usize]),
 ) {
+    run_cluster_with_seeds(host_count, SEED_COUNT, configure, scenario);
+}
+
+fn run_cluster_with_seeds(
+    host_count: usize,
+    seed_count: u64,
+    configure: impl Fn(&mut ClusterConfig) + Copy + Send + std::panic::UnwindSafe + 'static,
+    scenario: fn(&mut Simulation, usize, &[usize]),
+) {
     std::env::var("RUST_LOG").iter().for_each(|filter| crate::install_logger(filter));
     let run_seed = move |seed| {
         let result = crate::run_isolated(seed, move || {
@@ -121,7 +130,7 @@ fn run_configured_cluster(
     };
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads =
-            Vec::from_iter((0..SEED_COUNT).map(|seed| scope.spawn(move || run_seed(seed))));
+            Vec::from_iter((0..seed_count).map(|seed| scope.spawn(move || run_seed(seed))));
         threads
             .into_iter()
             .map(|thread| thread.join().expect("a seed catches its panics"))

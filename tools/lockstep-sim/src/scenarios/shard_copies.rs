@@ -1,7 +1,7 @@
 //! The checkpoints of a shard without voters, through full disks and forks.
 
 use lockstep_cluster::TaskRequest;
-use lockstep_tasks::TaskState;
+use lockstep_tasks::{Command, TaskState};
 use lockstep_types::{IndexEngine, TaskUid};
 
 use super::client_operations::SMALL_BYTES;
@@ -9,6 +9,7 @@ use super::*;
 use crate::client_writes::create_document_write;
 use crate::config::INDEX_DIRECTORY;
 use crate::engine::find_durable_checkpoint;
+use crate::environment::DiskImage;
 use crate::sharded_workload::create_index_creation;
 
 const VOTERS: [usize; 3] = [0, 1, 2];
@@ -95,6 +96,11 @@ impl Simulation {
             self.wait_for_checkpoints(&MEMBERS, uid);
         }
         self.run_for_millis(500);
+        self.boot_from_image(image);
+    }
+
+    /// Stops the voters, and starts voter 0 from `image` beside voter 1.
+    fn boot_from_image(&mut self, image: DiskImage) {
         self.stop_hosts(&VOTERS);
         self.run_for_millis(50);
         self.checker.lock().is_fork_expected = true;
@@ -155,6 +161,110 @@ fn disk_is_not_trusted_if_every_checkpoint_of_a_shard_has_a_lost_task() {
         simulation.wait_until_fresh(&VOTERS);
         simulation.assert_shard_takes_writes();
     });
+}
+
+#[test]
+fn image_from_before_a_shard_is_checked_against_the_newest_log() {
+    run_cluster(VOTERS.len(), |simulation, _, _| {
+        let image = simulation.save_image_during_restart(0);
+        simulation.wait_until_all_vote();
+        simulation.add_checkpointed_shard();
+        simulation.stop_hosts(&[1]);
+        simulation.wait_until_fresh(&[0, 2, 3, 4, 5]);
+        let uid = simulation.finish_shard_write(0);
+        simulation.wait_for_checkpoints(&MEMBERS, uid);
+        simulation.boot_from_image(image);
+        let error = simulation.request_trust(0).unwrap_err();
+        assert!(error.message.contains("`n0` was not trusted"), "{error:?}");
+        assert!(error.message.contains("shard 1 on n3, n4, n5"), "{error:?}");
+    });
+}
+
+/// The deposed leader's log is longer than that of the members, and lacks their last task.
+#[test]
+fn uncommitted_entries_of_an_image_confirm_no_checkpoint() {
+    run_cluster(VOTERS.len(), |simulation, _, _| {
+        simulation.add_checkpointed_shard();
+        let deposed = simulation.wait_for_leader_among(&VOTERS);
+        let others = simulation.list_other_hosts(&[deposed]);
+        let links = others.iter().flat_map(|&other| [(deposed, other), (other, deposed)]);
+        simulation.router.lock().blocked_links.extend(links);
+        for _ in 0..100 {
+            simulation.hosts[deposed].spawn_operation(|node| async move {
+                let (consensus, command) = (node.consensus(), Command::ResumeShard { shard: 1 });
+                consensus.propose(consensus.get_view().term, command).await
+            });
+        }
+        simulation.wait_for_leader_among(&others);
+        simulation.wait_until_fresh(&others);
+        let request = TaskRequest::new(create_document_write(INDEX_UIDS[0]));
+        let uid = simulation.run_request(others[0], request, SMALL_BYTES).unwrap();
+        simulation.wait_for_checkpoints(&MEMBERS, uid);
+        let get_last_index =
+            |index| simulation.get_node(index).consensus().get_log_status().last_index;
+        assert!(get_last_index(deposed) > get_last_index(MEMBERS[0]));
+        simulation.crash_host(deposed);
+        simulation.stop_hosts(&VOTERS);
+        simulation.run_for_millis(50);
+        simulation.router.lock().blocked_links.clear();
+        simulation.start_hosts(&[deposed]);
+        simulation.run_for_millis(1000);
+        let error = simulation.request_trust(deposed).unwrap_err();
+        assert!(error.message.contains("shard 1 on n3, n4, n5"), "{error:?}");
+    });
+}
+
+/// The image of voter 0, the stop of voter 1 and that of a member fall at random steps of a history.
+/// Whether or not the image is trusted, the shard survives.
+#[test]
+fn shard_survives_random_forks() {
+    const STEP_COUNT: u64 = 5;
+    run_cluster_with_seeds(
+        VOTERS.len(),
+        24,
+        |_| (),
+        |simulation, _, _| {
+            let random = simulation.random.clone();
+            let mut image = simulation.save_image_during_restart(0);
+            simulation.wait_until_all_vote();
+            simulation.add_checkpointed_shard();
+            let [image_step, voter_step, member_step] =
+                [(); 3].map(|()| random.sample_range(0..STEP_COUNT + 2));
+            let mut running = Vec::from_iter(0..simulation.hosts.len());
+            for step in 0..=STEP_COUNT {
+                if step == image_step {
+                    image = simulation.save_image(0);
+                }
+                for (index, stop_step) in [(1, voter_step), (MEMBERS[0], member_step)] {
+                    if step == stop_step {
+                        simulation.stop_hosts(&[index]);
+                        running.retain(|other| *other != index);
+                        simulation.run_steps(2 * LEASE_DURATION, |_| ());
+                        simulation.wait_until_fresh(&running);
+                    }
+                }
+                if step < STEP_COUNT && random.sample_bool(0.6) {
+                    simulation.finish_shard_write(random.choose_item(&[0, 1]));
+                }
+                simulation.run_for_millis(random.choose_item(&[0, 100, 4000]));
+            }
+            simulation.start_hosts(&MEMBERS);
+            simulation.boot_from_image(image);
+            match simulation.request_trust(0) {
+                // Any node that has applied a lost entry starts again without its log.
+                Ok(()) => {
+                    simulation.wait_for_leader_among(&[0, 1]);
+                    simulation.restart_members_without_logs();
+                }
+                Err(error) => {
+                    assert!(error.message.contains("would lose that whole shard"), "{error:?}");
+                    simulation.start_hosts(&[2]);
+                }
+            }
+            simulation.wait_until_fresh(&[0, 1]);
+            simulation.assert_shard_takes_writes();
+        },
+    );
 }
 
 #[test]

@@ -26,7 +26,7 @@ use super::quorum::Round;
 use super::storage::{Raft, StartError, Stores, find_forked_history};
 use super::supervisor::Supervisor;
 use super::transport::{History, Receiver};
-use super::types::{CommittedLeaderId, LogId, RaftTypes, build_log_id};
+use super::types::{CommittedLeaderId, LogId, RaftTypes, build_log_id, to_position};
 use super::{ClusterView, LeaderClock, LogStatus, Member, QuorumStatus};
 use crate::ClusterConfig;
 
@@ -176,6 +176,25 @@ impl Consensus {
         stores.find_memberships().1.map(|(index, _)| index).or_else(|| {
             stores.state.read_state(|state| state.header.meta.last_membership.log_id().index())
         })
+    }
+
+    /// The newest entry, committed or not. Elections compare logs in this order.
+    pub(crate) fn get_last_log_position(&self) -> Option<LogPosition> {
+        self.context.stores.get_last_log_id().map(to_position)
+    }
+
+    /// Returns `None` if the log ends before `index`, or no longer knows the term of that entry.
+    pub(crate) fn find_log_position(&self, index: u64) -> Option<LogPosition> {
+        self.context.stores.log.read_log(|log| {
+            log.get_last_log_id().filter(|last| last.index >= index)?;
+            let term_start = log.list_term_starts().into_iter().rfind(|it| it.index <= index)?;
+            Some(LogPosition { index, ..to_position(term_start) })
+        })
+    }
+
+    /// Returns a copy of the task state with every log entry applied, as if this node had been elected.
+    pub(crate) fn compute_state_after_log(&self) -> TaskState {
+        self.context.stores.compute_state_after_log()
     }
 
     pub fn get_log_status(&self) -> LogStatus {

@@ -230,6 +230,23 @@ impl Stores {
         self.log.read_log(Log::get_last_log_id).max(applied)
     }
 
+    /// Applies the unapplied entries, committed or not, to a copy of the task state.
+    pub fn compute_state_after_log(&self) -> TaskState {
+        let mut copy = self.state.read_state(|state| AppliedState {
+            header: state.header.clone(),
+            tasks: state.tasks.clone(),
+            is_applying: false,
+        });
+        let first_index = copy.header.meta.last_log_id.next_index();
+        let entries =
+            self.log.read_log(|log| Vec::from_iter(log.read_entries(first_index..u64::MAX)));
+        // The log may have been purged since the copy.
+        if entries.first().is_some_and(|entry| entry.log_id.index == first_index) {
+            entries.into_iter().for_each(|entry| drop(copy.apply_entry(entry)));
+        }
+        copy.tasks
+    }
+
     /// Returns the newest membership in the log or in the task state.
     pub fn find_last_membership(&self) -> Membership {
         let (applied, unapplied) = self.find_memberships();
