@@ -12,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lockstep_runtime::{Lane, Request};
-use lockstep_types::AppliedPosition;
+use lockstep_types::{AppliedPosition, EngineError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -28,10 +28,10 @@ const PART_BYTES: usize = 2 << 20;
 /// Why a node does not answer a forwarded read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decline {
-    /// Its state does not meet the terms.
+    /// Its state does not meet the terms, or is damaged.
     Unsuitable,
     Overloaded,
-    /// A checksum failed or the engine panicked.
+    /// The read has met a bug, which it would probably meet on any replica.
     Failed,
     /// The node has a lease, but gives no fresh answer until it has applied an unfinished task.
     StaleOnly,
@@ -39,11 +39,25 @@ pub enum Decline {
     Behind(OlderVersion),
 }
 
+impl Decline {
+    pub fn from_failure(error: &EngineError) -> Self {
+        if is_local_failure(error) { Self::Unsuitable } else { Self::Failed }
+    }
+}
+
+/// Whether `error` comes from the files of one replica, and says nothing about the read.
+pub(super) fn is_local_failure(error: &EngineError) -> bool {
+    matches!(error, EngineError::Corrupt(_) | EngineError::Io(_))
+}
+
 /// The newest version of a shard's member, and its freshness by that member's lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OlderVersion {
     pub position: AppliedPosition,
     pub freshness: Freshness,
+    /// Whether the member may have served a newer version before a restart, and still replays its log.
+    #[serde(default)]
+    pub is_replaying: bool,
 }
 
 pub(super) type ReadResult = Result<Bytes, Decline>;

@@ -236,7 +236,7 @@ pub(crate) async fn serve_shard_call(
         Ok(reply) => Ok(reply),
         Err(Interruption::Engine(error)) => {
             api.node.replica().reads.report_failed_read(&error);
-            Err(Decline::Failed)
+            Err(Decline::from_failure(&error))
         }
         Err(_) => Err(Decline::Overloaded),
     }

@@ -223,6 +223,30 @@ async fn node_without_a_lease_passes_on_the_refusal_for_a_lost_shard() -> Result
 }
 
 #[tokio::test]
+async fn read_gets_503_while_every_member_has_a_modified_index_file() -> Result<()> {
+    let (mut cluster, members) = start_two_shards().await?;
+    cluster.verify_payload_deletion().await?;
+    let client = cluster.get_client(0);
+    let search_after_modification = async || {
+        for (path, _) in members.iter().flat_map(|&node| cluster.list_files(node, "indexes")) {
+            // Closing it counts as a write. The member may have deleted the file since the listing.
+            if path.extension().is_some_and(|extension| extension == "index") {
+                drop(std::fs::File::options().write(true).open(path));
+            }
+        }
+        let response = client.get("/indexes/second/search").await?;
+        ensure!(response.status != 200, "a member has already loaded its index again");
+        Ok(response)
+    };
+    let response = wait_until("no member answers", search_after_modification).await?;
+    assert_eq!(response.get_error_code(), "replica_unavailable", "{}", response.body);
+    assert!(response.status == 503 && response.headers.contains_key("retry-after"));
+    wait_until("a member answers", async || client.get_json("/indexes/second/search").await)
+        .await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn price_lists_apply_to_a_partitioned_catalog() -> Result<()> {
     let (cluster, _) = start_two_shards().await?;
     let client = cluster.get_client(0);

@@ -235,3 +235,36 @@ fn lagging_member_answers_only_if_the_others_are_silent() {
         assert!(simulation.now - started_at < Duration::from_millis(1500));
     });
 }
+
+#[test]
+fn members_that_replay_their_log_give_no_stale_answer() {
+    run_cluster(3, |simulation, _, _| {
+        simulation.add_shards(1..2);
+        let members = SHARD_HOSTS[0];
+        simulation.run_layout_task(crate::sharded_workload::create_index_creation("first", &[1]));
+        simulation.run_for_millis(3500);
+        for index in members {
+            simulation.hosts[index].config.replica.checkpoint_interval = 10 * WAIT_TIMEOUT;
+            simulation.kill_process(index);
+        }
+        simulation.start_hosts(&members);
+        simulation.wait_until_fresh(&members);
+        for number in 0..30 {
+            let uid = format!("index{number}");
+            simulation.run_layout_task(crate::sharded_workload::create_index_creation(&uid, &[1]));
+        }
+        simulation.run_for_millis(1000);
+        members.into_iter().for_each(|index| simulation.kill_process(index));
+        simulation.start_hosts(&members);
+        for index in members {
+            *simulation.get_process(index).executor.max_job_millis.lock() = 300;
+        }
+        let mut outcomes = Vec::new();
+        while outcomes.last() != Some(&CallOutcome::Current) {
+            assert!(outcomes.len() < 1000, "{outcomes:?}");
+            outcomes.push(call_members(simulation, &members, Duration::ZERO, Ok(Bytes::new())));
+            simulation.run_for_millis(50);
+        }
+        assert!(outcomes.len() > 1 && !outcomes.contains(&CallOutcome::Stale), "{outcomes:?}");
+    });
+}

@@ -16,7 +16,7 @@ use self::route::Route;
 pub use self::shard_round::{ReadVersion, ShardCalls, ShardFailure};
 use super::forwarded_read::{ForwardTerms, ForwardedRead, MAX_FORWARD_DURATION, Requirement};
 use super::forwarding::{Attempts, Forwarder};
-use super::long_reads::{Decline, LongReads, ReadReply, ShardPoll};
+use super::long_reads::{Decline, LongReads, ReadReply, ShardPoll, is_local_failure};
 use super::shard_limits::ShardLimits;
 use super::{
     LocalOutcome, MinTask, PeerMonitor, ReadExecutor, ReadGate, ReadHandler, ReadMode, ReadOptions,
@@ -44,7 +44,7 @@ fn build_refusal(cause: &str) -> ApiError {
 
 fn build_failure_error(error: Option<&EngineError>) -> ApiError {
     match error {
-        Some(EngineError::Corrupt(_) | EngineError::Io(_)) => {
+        Some(error) if is_local_failure(error) => {
             build_refusal("has found damaged index data, and no other replica answers")
         }
         _ => ApiError::new(ErrorCode::Internal, "The read failed. See the logs of the nodes."),
@@ -178,7 +178,7 @@ impl ReadCoordinator {
             LocalOutcome::Answered(response) => Ok(response),
             LocalOutcome::Unsuitable => Err(Decline::Unsuitable),
             LocalOutcome::Overloaded(_) => Err(Decline::Overloaded),
-            LocalOutcome::Failed(_) => Err(Decline::Failed),
+            LocalOutcome::Failed(error) => Err(Decline::from_failure(&error)),
         }
     }
 

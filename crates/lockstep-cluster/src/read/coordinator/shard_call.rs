@@ -2,7 +2,8 @@
 //!
 //! That node has checked its own lease, so a member needs none. A member that lacks the version
 //! offers its newest one instead, which is fresh if the member's own lease is usable. A stale offer is
-//! the last resort: it is taken only if every other member is behind, declines or is silent.
+//! the last resort: it is taken only if every other member is behind, declines or is silent. The
+//! offer of a member that still replays its log is never taken.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +58,9 @@ impl ReadCoordinator {
             min_task_count,
             is_stale,
         };
-        let is_usable =
-            |offer: &&OlderVersion| count_tasks(Some(offer.position)) >= terms.min_task_count;
+        let is_usable = |offer: &&OlderVersion| {
+            !offer.is_replaying && count_tasks(Some(offer.position)) >= terms.min_task_count
+        };
         let allows_stale = version.allows_stale && !self.context.config.refuses_stale_reads;
         let mut attempts = Attempts::new(forwarder, request);
         attempts.send_at = round.send_at;
@@ -173,7 +175,7 @@ impl ReadCoordinator {
         let find_offer = || {
             let position = self.state.get_position()?;
             let freshness = self.leases.get_freshness(Some(&position))?;
-            Some(OlderVersion { position, freshness })
+            Some(OlderVersion { position, freshness, is_replaying: false })
         };
         if !self.state.wait_for_task(task_uid, BRIEF_VERSION_WAIT).await {
             let has_fresh_offer = find_offer().is_some_and(|offer| {
@@ -185,7 +187,10 @@ impl ReadCoordinator {
         }
         match find_offer() {
             Some(offer) if offer.position.task_uid >= task_uid => Ok(()),
-            Some(offer) => Err(Decline::Behind(offer)),
+            Some(offer) => {
+                let is_replaying = offer.freshness.stale && self.is_replaying_log();
+                Err(Decline::Behind(OlderVersion { is_replaying, ..offer }))
+            }
             None => Err(Decline::Unsuitable),
         }
     }
