@@ -1,10 +1,12 @@
 //! What reads and health checks return on a node that is rejected, alone or damaged.
 
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lockstep_verify::{Client, Cluster, Method, Response, wait_for_convergence, wait_until};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde_json::{Value, json};
 
 use crate::catalog::*;
@@ -154,9 +156,9 @@ async fn overwritten_column_changes_no_answer() -> Result<()> {
     let code = parts[39_000]["code"].as_str().context("no code")?;
     let mut overwritten_count = 0;
     for (path, _) in list_index_files(&cluster) {
-        let content = std::fs::read(&path)?;
+        let content = fs::read(&path)?;
         if let Some(offset) = content.windows(code.len()).position(|text| text == code.as_bytes()) {
-            let file = std::fs::File::options().write(true).open(&path)?;
+            let file = fs::File::options().write(true).open(&path)?;
             file.write_all_at(b"z", (offset + code.len() - 1) as u64)?;
             overwritten_count += 1;
         }
@@ -176,8 +178,28 @@ async fn overwritten_column_changes_no_answer() -> Result<()> {
     cluster.verify_convergence().await
 }
 
+/// Removes the inotify watch that node 0 has on the file `path`, through a copy of its descriptor.
+fn remove_file_watch(cluster: &Cluster, path: &Path) -> Result<()> {
+    let process_id = cluster.get_process_id(0).context("node 0 is not running")?;
+    let pid = Pid::from_raw(process_id as i32).context("the process id is 0")?;
+    let inode_field = format!(" ino:{:x} ", fs::metadata(path)?.ino());
+    for entry in fs::read_dir(format!("/proc/{process_id}/fdinfo"))? {
+        let entry = entry?;
+        // The node may have closed a socket since the listing.
+        let text = fs::read_to_string(entry.path()).unwrap_or_default();
+        let mut watches = text.lines().filter_map(|line| line.strip_prefix("inotify wd:"));
+        if let Some((watch, _)) = watches.find_map(|watch| watch.split_once(&inode_field)) {
+            let descriptor = entry.file_name().to_string_lossy().parse()?;
+            let process = pidfd_open(pid, PidfdFlags::empty())?;
+            let copy = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+            return Ok(rustix::fs::inotify::remove_watch(copy, i32::from_str_radix(watch, 16)?)?);
+        }
+    }
+    bail!("node 0 does not watch {}", path.display())
+}
+
 /// Truncating a mapped file has the effect of a read error on its pages. It is done through another
-/// name, which the node watches too.
+/// name and without the file's watch, so that the node learns of it only from SIGBUS.
 async fn import_and_truncate(cluster: &Cluster, parts: &Value) -> Result<Vec<(PathBuf, u64)>> {
     let task_uid = cluster.get_client(0).run_task(Method::POST, DOCUMENTS_PATH, parts).await?;
     wait_for_status_number(cluster, 0, "/replica/checkpointTaskUid", |uid| uid == task_uid).await?;
@@ -185,11 +207,13 @@ async fn import_and_truncate(cluster: &Cluster, parts: &Value) -> Result<Vec<(Pa
     wait_for_status_number(cluster, 0, "/payloadStore/bytes", |bytes| bytes == 0).await?;
     let mut large_files = list_index_files(cluster);
     large_files.retain(|(_, size_bytes)| *size_bytes > 1 << 20);
+    assert!(!large_files.is_empty());
     for (path, _) in &large_files {
+        remove_file_watch(cluster, path)?;
         let link_path = cluster.get_data_directory(0).join("link");
-        std::fs::hard_link(path, &link_path)?;
-        std::fs::File::options().write(true).open(&link_path)?.set_len(4096)?;
-        std::fs::remove_file(link_path)?;
+        fs::hard_link(path, &link_path)?;
+        fs::File::options().write(true).open(&link_path)?.set_len(4096)?;
+        fs::remove_file(link_path)?;
     }
     Ok(large_files)
 }

@@ -350,6 +350,9 @@ impl FaultInjector {
                 for index in indexes.into_iter().filter(|_| random.sample_bool(0.7)) {
                     let available_bytes = random.sample_range(0..1000);
                     simulation.hosts[index].disk.set_available_bytes(Some(available_bytes));
+                    // It ends like a `FullDisk` fault, and no earlier than an active one.
+                    let end = self.active_faults.entry((Fault::FullDisk, index)).or_default();
+                    *end = (now + duration).max(*end);
                 }
             }
             Fault::RemoveMember => {
@@ -493,9 +496,6 @@ fn end_fault(simulation: &Simulation, fault: Fault, index: usize) {
             *process.executor.max_job_millis.lock() = NORMAL_JOB_MILLIS;
         }
         (Fault::FullDisk, _) => host.disk.set_available_bytes(None),
-        (Fault::FullShardDisks, _) => {
-            simulation.hosts.iter().for_each(|host| host.disk.set_available_bytes(None));
-        }
         (Fault::FailingDisk, _) => host.disk.set_error_source(None),
         (Fault::FailingDisksOnAllHosts, _) => {
             for host in &simulation.hosts {
