@@ -20,3 +20,6 @@ names, such as `id,Bestand,Preis`, has two readings. A row that merely has names
 
 An independent model tester swapped prices with `sku,stock,cost` below `id,price,stock`. A row now has two readings if it has one column's name in another column, and no digit outside
 the names. The limit is a second header that moves no name and renames the key, or has a digit in a new name. The tester also saw `WIPER,-,-,` refused, because `-` was normalized to the name of an unnamed column.
+
+A tester of that change saw `BOI,Boise,ID` refused below `id,city,state`. A row without digits stands out only among records that have some, so a
+moved name now counts only below a record with a digit.

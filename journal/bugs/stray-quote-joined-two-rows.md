@@ -33,3 +33,6 @@ An independent model tester joined rows through it in files of any width: `A8,"C
 numbers are too low, and prose that ends in a digit needs `csvMode=strict`. The model has the condition of 0.4.0 and the new one for two lines.
 
 The same tester saw two lines of prose refused beside a padded cell. They are accepted if they have no digit. With one, they have the form of `A8, "Clamp, 90` above `A9, Hose 12 in", 100`.
+
+**Open.** A description of two lines with `50,000 miles` or `&nbsp;` is refused in a narrow file, and 0.4.0 accepted it. The column types would rule out its
+second reading, but the check does not know them. `a_description_of_two_lines_with_a_digit_group_is_accepted` is expected to fail.

@@ -444,6 +444,15 @@ fn the_header_of_a_second_file_is_no_document() {
     }
     assert_accepted("id,sale,new\nA1,Sale,New\nbolt,Sale,New\nA2,id,sale\nnew,x,5\n", 4);
     assert_accepted("id,price,stock,\nWIPER,-,-,\nA2,5,6,\n", 2);
+    assert_accepted("id,city,state\nSEA,Seattle,WA\nBOI,Boise,ID\n", 2);
+    assert_accepted("id,position,front\nPAD-F,Front,yes\nA2,Rear,no\n", 2);
+}
+
+#[test]
+#[should_panic(expected = "the description is refused")]
+fn a_description_of_two_lines_with_a_digit_group_is_accepted() {
+    let file = "id,description,price:number\nA1,\"Pad, ceramic\nGood for 50,000 miles.\",5\n";
+    assert!(upload_file(CSV, file).is_ok(), "the description is refused");
 }
 
 #[test]

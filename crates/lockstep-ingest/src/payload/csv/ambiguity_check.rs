@@ -28,6 +28,8 @@ pub(in crate::payload) struct AmbiguityCheck {
     /// The line on which the next token begins, from 1.
     line: usize,
     follows_carriage_return: bool,
+    /// Whether any record so far has a digit.
+    has_digits: bool,
 }
 
 impl AmbiguityCheck {
@@ -38,6 +40,7 @@ impl AmbiguityCheck {
             totals: TotalsCheck::new(write.primary_key),
             line: 1,
             follows_carriage_return: false,
+            has_digits: false,
         }
     }
 
@@ -65,7 +68,9 @@ impl AmbiguityCheck {
         let may_be_truncated = self.deletes_missing && !is_terminated && header.is_some();
         // Blank rows are skipped.
         let header = header.filter(|_| !parser.get_content().trim_ascii().is_empty());
+        let follows_digits = self.has_digits;
         if let Some(header) = header {
+            self.has_digits = follows_digits || text.iter().any(u8::is_ascii_digit);
             self.totals.add_row(parser, header, self.line);
         }
         let is_complete = header.is_none_or(|it| it.columns.len() == parser.get_cell_count());
@@ -74,7 +79,8 @@ impl AmbiguityCheck {
             .and_then(|quotes| quotes.find_ambiguity(parser, line, is_complete, is_terminated));
         let find_header = || {
             let names = &header?.names;
-            let ambiguity = names.find_other_header(parser, self.totals.get_key_column()?, line)?;
+            let key_column = self.totals.get_key_column()?;
+            let ambiguity = names.find_other_header(parser, key_column, line, follows_digits)?;
             // The splitter refuses that in strict mode too.
             (!names.is_reordered_by(parser)).then_some(ambiguity)
         };

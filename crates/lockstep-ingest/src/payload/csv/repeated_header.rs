@@ -65,12 +65,14 @@ impl ColumnNames {
     }
 
     /// Finds a header that has only some of the names: that of the primary key and one in place of
-    /// the id, or one in another column and no digit outside the names.
+    /// the id, or one in another column and no digit outside the names. The latter marks a header
+    /// only if the row `follows_digits` in the records above it.
     pub fn find_other_header(
         &self,
         parser: &RowParser,
         key_column: usize,
         line: usize,
+        follows_digits: bool,
     ) -> Option<Ambiguity> {
         let id = parser.iterate_cell_bytes().nth(key_column)?;
         let key_id = self.column_ids[key_column];
@@ -88,7 +90,8 @@ impl ColumnNames {
         let is_header = !id.is_empty()
             && may_be_name(id)
             && (has_key_name()
-                || (parser.iterate_cell_bytes().all(may_be_name)
+                || (follows_digits
+                    && parser.iterate_cell_bytes().all(may_be_name)
                     && parser.iterate_cell_bytes().zip(&self.column_ids).any(is_moved_name)));
         is_header.then(|| Ambiguity {
             readings: format!(
