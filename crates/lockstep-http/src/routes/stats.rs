@@ -80,7 +80,7 @@ impl StatsOptions {
         // An importer must know that the documents which it reads may be incomplete.
         if !excluded.is_empty() {
             json["hasExcludedAttributes"] = true.into();
-            let names = index.field_distribution().iter().map(|(name, _)| name);
+            let names = index.field_distribution().keys();
             let names =
                 names.filter(|name| !excluded.contains(name) && !excluded.may_contain_nested(name));
             json["completeAttributes"] = json!(BTreeSet::from_iter(names));
