@@ -3,7 +3,7 @@
 //! The task state shows which tasks they must reflect. If the local version lacks one of those, as on
 //! an idle spare or a lagging member, they come from a member that has it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use lockstep_cluster::{Node, build_unknown_outcome_error};
 use lockstep_index::{MetadataCopy, Version};
 use lockstep_runtime::{Lane, Priority};
 use lockstep_tasks::{ReplayTask, TaskOperation, TaskState, TaskType};
-use lockstep_types::{ApiError, AppliedPosition, ErrorCode, RULES_INDEX_UID};
+use lockstep_types::{ApiError, AppliedPosition, ErrorCode, IndexOperation, RULES_INDEX_UID};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -25,6 +26,8 @@ const EARLIER_SETTINGS_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a node with a version of its own waits for that, before it asks the members too.
 const MEMBER_CALL_DELAY: Duration = Duration::from_millis(50);
+/// The settings that the checks of a key's permissions read.
+const PERMISSION_SETTINGS: [&str; 3] = ["versionAttribute", "priceListFormat", "priceListIndex"];
 
 #[derive(Clone, Serialize, Deserialize)]
 struct MetadataQuery {
@@ -84,6 +87,19 @@ impl MetadataQuery {
         }
     }
 
+    /// Like `count_required_registered_tasks`, without the tasks that change only other settings than
+    /// [`PERMISSION_SETTINGS`]. Those may reindex for longer than the write timeout.
+    fn count_required_permission_tasks(&self, state: &TaskState, local: &Version) -> u64 {
+        let tasks = state.get_replay_tasks_from(count_tasks(state.last_finished_position()));
+        let is_required = |task: &&ReplayTask| {
+            self.is_affected_by(task, None) && may_change_permissions(state, task)
+        };
+        match tasks.filter(is_required).last() {
+            Some(task) => task.uid + 1,
+            None => self.count_required_finished_tasks(state, local),
+        }
+    }
+
     async fn fetch_remote_version(self, node: Arc<Node>, deadline: Instant) -> Option<Version> {
         let (node, query) = (&node, &self);
         let call_member = |address: String| async move {
@@ -108,6 +124,17 @@ fn may_change_settings(task_type: TaskType) -> bool {
     !matches!(task_type, TaskType::DocumentAdditionOrUpdate | TaskType::DocumentDeletion)
 }
 
+/// Returns `false` only for a settings task whose details name none of [`PERMISSION_SETTINGS`].
+fn may_change_permissions(state: &TaskState, task: &ReplayTask) -> bool {
+    if !matches!(task.operation, Some(IndexOperation::UpdateSettings { .. })) {
+        return true;
+    }
+    let patch: Option<BTreeMap<String, IgnoredAny>> = state
+        .get_task(task.uid)
+        .and_then(|task| serde_json::from_str(task.details_json.as_deref()?).ok());
+    patch.is_none_or(|patch| PERMISSION_SETTINGS.iter().any(|name| patch.contains_key(*name)))
+}
+
 pub(crate) fn has_queued_settings(state: &TaskState, is_selected: impl Fn(&str) -> bool) -> bool {
     state.queued_writes().any(|write| {
         may_change_settings(write.task_type) && write.index_uids.iter().any(|uid| is_selected(uid))
@@ -127,7 +154,8 @@ pub(crate) fn register_metadata_service(api: &Arc<Api>) {
     });
 }
 
-/// Of the versions that it returns, only the primary keys and settings of the selected indexes are valid.
+/// Of the versions that it returns, only the primary keys, settings, totals and placements of the
+/// selected indexes are valid.
 pub(crate) struct MetadataLookup<'a> {
     api: &'a Api,
     query: MetadataQuery,
@@ -160,18 +188,26 @@ impl<'a> MetadataLookup<'a> {
         {
             return Ok(version);
         }
-        self.pass_read_barrier().await?;
-        let deadline = Instant::now() + self.api.node.config().write_timeout;
-        let version = self.wait_for_version(MetadataQuery::count_required_finished_tasks, deadline);
-        version.await.ok_or_else(|| self.adapt_error(build_unavailable_error()))
+        self.fetch_version(MetadataQuery::count_required_finished_tasks).await
     }
 
-    /// Returns metadata that reflects every acknowledged change of settings, for a check of permissions.
+    /// Returns metadata that reflects every acknowledged change of settings.
     pub async fn fetch_registered_version(&self) -> ApiResult<Arc<Version>> {
+        self.fetch_version(MetadataQuery::count_required_registered_tasks).await
+    }
+
+    /// Returns metadata that reflects every acknowledged change of [`PERMISSION_SETTINGS`].
+    pub async fn fetch_permission_version(&self) -> ApiResult<Arc<Version>> {
+        self.fetch_version(MetadataQuery::count_required_permission_tasks).await
+    }
+
+    async fn fetch_version(
+        &self,
+        count_required_tasks: fn(&MetadataQuery, &TaskState, &Version) -> u64,
+    ) -> ApiResult<Arc<Version>> {
         self.pass_read_barrier().await?;
         let deadline = Instant::now() + self.api.node.config().write_timeout;
-        let version =
-            self.wait_for_version(MetadataQuery::count_required_registered_tasks, deadline);
+        let version = self.wait_for_version(count_required_tasks, deadline);
         version.await.ok_or_else(|| self.adapt_error(build_unavailable_error()))
     }
 

@@ -31,7 +31,7 @@ pub(super) async fn check_restricted_write(
     access: &Access,
 ) -> ApiResult<()> {
     let lookup = MetadataLookup::new(api, request, [&request.index_uid]);
-    let version = lookup.fetch_registered_version().await?;
+    let version = lookup.fetch_permission_version().await?;
     refuse_excluded_attributes(&version, request, access)?;
     access.check_price_index(&version, &request.index_uid)
 }

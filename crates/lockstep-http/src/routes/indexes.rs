@@ -170,7 +170,7 @@ pub(super) async fn swap_indexes(api: &Api, request: &mut Request, access: &Acce
     let details = json!({"swaps": swaps});
     if access.has_exclusions() {
         let lookup = MetadataLookup::new(api, request, &seen_uids);
-        let version = lookup.fetch_registered_version().await?;
+        let version = lookup.fetch_permission_version().await?;
         seen_uids.iter().try_for_each(|uid| access.check_price_index(&version, uid))?;
     }
     let uids = seen_uids.iter().map(String::as_str).chain([RULES_INDEX_UID]);

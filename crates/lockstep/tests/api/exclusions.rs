@@ -289,6 +289,31 @@ async fn an_acknowledged_version_attribute_refuses_the_next_write_on_every_node(
 }
 
 #[tokio::test]
+async fn a_restricted_write_does_not_wait_for_unrelated_settings() -> Result<()> {
+    let (_cluster, master) = start_cluster(1, &["--preparation-timeout-ms=0"]).await?;
+    let client = replace_credential(
+        &master,
+        create_excluding_key(&master, "secret").await?["key"].as_str(),
+    )?;
+    let build_text =
+        |id| String::from_iter((0..30).map(|offset| format!("w{}a{offset} ", id + offset)));
+    let documents =
+        Value::from_iter((0..30_000).map(|id| json!({"id": id, "text": build_text(id)})));
+    master.run_task(Method::POST, DOCUMENTS_PATH, &documents).await?;
+    // Each task reindexes all documents, which takes much longer than its registration.
+    let (path, mut last_uid) = (DOCUMENTS_PATH.replace("documents", "settings"), 0);
+    for separator in ["a", "w"].repeat(30) {
+        last_uid = master
+            .submit_task(Method::PATCH, &path, &json!({"separatorTokens": [separator]}))
+            .await?;
+    }
+    let response = client.send_json(Method::PUT, DOCUMENTS_PATH, &json!([{"id": 1}])).await?;
+    assert_eq!(response.status, 202, "{}", response.body);
+    assert_ne!(master.get_json(&format!("/tasks/{last_uid}")).await?["status"], "succeeded");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_failed_check_does_not_deny_an_earlier_attempt_with_the_idempotency_key() -> Result<()> {
     let (mut cluster, master) = start_cluster(3, &[]).await?;
     let key = create_excluding_key(&master, "secret").await?;

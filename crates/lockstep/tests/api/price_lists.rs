@@ -209,6 +209,7 @@ async fn keys_and_tokens_fix_the_lists() -> Result<()> {
     assert_eq!(shop_key["priceLists"], json!(["42"]));
     let signing_key = create_key(&master, &["search"], &["parts", "prices"]).await?;
     let catalog_key = create_key(&master, &["search"], &["parts"]).await?;
+    let pattern_key = create_key(&master, &["search"], &["p*"]).await?;
     let own_rule = json!({"parts": {"priceLists": ["42"]}});
     let (stored, effective) = (Some(json!([100, 50, 80])), Some(json!([30, 50, 40])));
     // With the expected prices without the parameter, and with it. `None` is a refusal.
@@ -220,6 +221,7 @@ async fn keys_and_tokens_fix_the_lists() -> Result<()> {
         (use_token(&master, &shop_key, json!({"parts": {"priceLists": [7]}}))?, [&None, &None]),
         (use_token(&master, &signing_key, json!(["*"]))?, [&stored, &None]),
         (use_token(&master, &signing_key, own_rule.clone())?, [&effective, &None]),
+        (use_token(&master, &pattern_key, own_rule.clone())?, [&effective, &None]),
         (
             use_token(
                 &master,

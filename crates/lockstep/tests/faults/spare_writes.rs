@@ -61,6 +61,32 @@ async fn spare_refuses_the_writes_that_a_key_may_not_send() -> Result<()> {
 }
 
 #[tokio::test]
+async fn spare_refuses_a_shop_write_to_a_swapped_price_index() -> Result<()> {
+    let (cluster, spare) = start_cluster_with_spare().await?;
+    let (master, rows) = (
+        cluster.get_client(0),
+        json!([{"id": 1, "list": "shop-2", "documentId": "A", "price": 9}]),
+    );
+    for uid in ["staged", "notes"] {
+        master
+            .run_task(Method::POST, &format!("/indexes/{uid}/documents?primaryKey=id"), &rows)
+            .await?;
+    }
+    master
+        .run_task(Method::POST, "/swap-indexes", &json!([{"indexes": ["prices", "staged"]}]))
+        .await?;
+    let key = json!({"actions": ["documents.add"], "indexes": ["*"], "expiresAt": null, "priceLists": ["shop-1"]});
+    let key = master.send_json(Method::POST, "/keys", &key).await?.into_success()?;
+    let shop = Client::new("shop", &spare.url, key["key"].as_str().map(str::to_owned))?;
+    for (uid, expected_status) in [("prices", 403), ("notes", 202)] {
+        let response =
+            shop.send_json(Method::POST, &format!("/indexes/{uid}/documents"), &rows).await?;
+        ensure!(response.status == expected_status, "{uid}: {}", response.body);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn spare_validates_with_the_primary_key_the_settings_and_the_rules() -> Result<()> {
     let (_cluster, spare) = start_cluster_with_spare().await?;
     for (last_row, expected_status) in [("Total-EUR,35", 400), ("D4,7", 202)] {
@@ -96,4 +122,18 @@ async fn split_through_a_spare_keeps_a_catalog_beside_its_price_index() -> Resul
     let error = cluster.run_command(&[&command[..], &["parts"]].concat()).await.unwrap_err();
     ensure!(error.to_string().contains("needs all of its `priceListIndex`"), "{error}");
     cluster.run_command(&[&command[..], &["parts,prices"]].concat()).await.map(drop)
+}
+
+#[tokio::test]
+async fn spare_refuses_a_pin_on_a_partitioned_index() -> Result<()> {
+    let (mut cluster, spare) = start_cluster_with_spare().await?;
+    let members = join_members(&mut cluster, &["--non-voting"])?;
+    cluster.wait_until_fresh(&members).await?;
+    split_shard(&cluster, "0", &members, &["--halve", "stock"]).await?;
+    for (uid, expected_status) in [("stock", 400), ("parts", 202)] {
+        let rule = json!({"actions": {"pin": [{"indexUid": uid, "id": "A", "position": 0}]}});
+        let response = spare.send_json(Method::PATCH, "/dynamic-search-rules/pin", &rule).await?;
+        ensure!(response.status == expected_status, "{uid}: {}", response.body);
+    }
+    Ok(())
 }
