@@ -22,3 +22,7 @@
 **Cost.** A feed's deletion stores the fields that are newer than the document's oldest, and a skipped write stores its row, up to 16 KiB for each id. Unchanged rows do no more work.
 
 **Open.** The oldest fields are not kept, so a `POST` that is newer than the feed's row, and arrived before the truncated feed, is reverted (`a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted`). A row that undoes a deletion by filter does not restore the updates that it removed. Floors that earlier releases set are not marked, so a part that one of their feeds deleted returns only with a newer row, or with the `version` parameter.
+
+**Open.** An independent model tester of upgrades found that a part which a feed of 0.4.0 deleted does not return with its unchanged row. That floor does not
+say whether a feed or a deletion set it, so canceling it could restore a recalled part. Comparing it with the recorded versions of feeds was proposed, and not tried.
+`a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted` is expected to fail.

@@ -65,6 +65,18 @@ fn a_row_takes_the_newest_version_in_cluster_version_4() {
 }
 
 #[test]
+#[should_panic(expected = "the part stays deleted")]
+fn a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted() {
+    let (mut engine, kind): (_, FeedKind) = (create_engine(), (Task::replace_documents, None));
+    engine.engine_version = 4;
+    let first = create_feed(kind, &[("a", 10, 1), ("b", 50, 2)]);
+    apply_tasks(&engine, [first, create_feed(kind, &[("b", 50, 3)])]);
+    engine.engine_version = ENGINE_VERSION;
+    apply_tasks(&engine, [create_feed(kind, &[("a", 10, 1), ("b", 50, 4)])]);
+    assert_eq!(read_prices(&engine)["a"], 10, "the part stays deleted");
+}
+
+#[test]
 fn a_row_without_a_version_takes_that_of_its_feed() {
     let rows = [json!({ "id": "a", "price": 10, "v": null }), json!({ "id": "a", "price": 10 })];
     for ((create_upload, filter), row) in iproduct!(list_feed_kinds(), rows) {
