@@ -49,15 +49,16 @@ that long. It is now retried after 65 s, which exceeds the longest wait.
 
 HAProxy chooses a backend once for each request, and sends an error reply only for the first request
 of a connection. Passing a request to the same frontend again lifts both
-limits. Doing so for every search would cost as much as the last row below. So only writes and
-compressed reads always take it, and other reads reach it as the backup server of the lease holders.
+limits. Doing so for every search would cost as much as the last row below. So only writes on a reused
+connection and compressed reads take it, and other reads reach it as the backup server of the lease holders.
+`bugs/balancer-second-pass-unreachable.md` has the cases in which it is skipped.
 
 | Address of the second pass | Result |
 | --- | --- |
 | Abstract sockets, named after the configuration's path | The first choice. A reload cannot bind them, and crashes the old process (`bugs/balancer-reload-drops-writes.md`) |
 | Socket files | Need a writable directory, which a container with a mounted configuration lacks |
 | A fixed loopback port | Two instances on a host would share it through `SO_REUSEPORT`, and write to each other's clusters |
-| `0.0.0.0`, the address that the client has connected to (chosen) | Needs no listener. `Lockstep-Server` marks the pass, and a client that sends it affects only its own request. A frontend with TLS needs `ssl` on three lines |
+| `0.0.0.0`, the address that the client has connected to (chosen) | Needs no listener. `Lockstep-Server` marks the pass, and a client that sends it affects only its own request. A frontend with TLS needs `ssl` on two lines |
 
 HAProxy's CPU time for each request, with abstract sockets and `wrk` on 16 connections for 3 s, old and new alternately, on
 a machine with a load average of 60 to 150:

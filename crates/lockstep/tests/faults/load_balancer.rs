@@ -12,8 +12,8 @@ use lockstep_verify::{
     wait_until,
 };
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 
@@ -22,6 +22,9 @@ use crate::create_options;
 
 const CONFIGURATION: &str = include_str!("../../../../deploy/haproxy.cfg");
 const DOCUMENTS_PATH: &str = "/indexes/parts/documents";
+const HEALTH_REQUEST: &str = "GET /health HTTP/1.1\r\nhost: a\r\n\r\n";
+const WRITE_REQUEST: &str =
+    "PUT /indexes/parts/documents HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\n[]";
 
 async fn start_haproxy(cluster: &Cluster) -> Result<(Child, Client)> {
     let urls = cluster.list_clients().into_iter().map(|client| client.url);
@@ -33,8 +36,16 @@ async fn start_haproxy_for_urls(
     node_urls: impl Iterator<Item = String>,
     directory: &Path,
 ) -> Result<(Child, Client)> {
+    start_haproxy_with_configuration(CONFIGURATION, node_urls, directory).await
+}
+
+async fn start_haproxy_with_configuration(
+    configuration: &str,
+    node_urls: impl Iterator<Item = String>,
+    directory: &Path,
+) -> Result<(Child, Client)> {
     let address = reserve_address()?;
-    let mut configuration = CONFIGURATION.replace("bind :7700", &format!("bind {address}"));
+    let mut configuration = configuration.replace("bind :7700", &format!("bind {address}"));
     for (number, url) in (1..).zip(node_urls) {
         let node_address = url.trim_start_matches("http://");
         configuration =
@@ -292,7 +303,7 @@ async fn a_compressed_search_that_waits_6_seconds_makes_one_attempt() -> Result<
 #[tokio::test]
 #[ignore = "needs haproxy; .ci/run runs it"]
 async fn a_reload_and_a_soft_stop_let_open_writes_finish() -> Result<()> {
-    for is_reload in [true, false] {
+    for (is_reload, is_reused) in [(true, true), (true, false), (false, true), (false, false)] {
         let ((url, mut requests), directory) = (start_manual_node().await?, tempfile::tempdir()?);
         let (mut haproxy, proxy) =
             start_haproxy_for_urls(std::iter::repeat_n(url, 5), directory.path()).await?;
@@ -300,6 +311,11 @@ async fn a_reload_and_a_soft_stop_let_open_writes_finish() -> Result<()> {
         let head = format!("PUT {DOCUMENTS_PATH} HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n");
         // The node has the first write. The second one lacks its body.
         let mut clients = [TcpStream::connect(address).await?, TcpStream::connect(address).await?];
+        if is_reused {
+            for client in &mut clients {
+                send_raw_request(client, HEALTH_REQUEST).await?;
+            }
+        }
         clients[0].write_all(format!("{head}\r\n[]").as_bytes()).await?;
         let first_request = requests.recv().await.context("the node has stopped")?;
         clients[1].write_all(format!("{head}expect: 100-continue\r\n\r\n").as_bytes()).await?;
@@ -375,6 +391,101 @@ async fn a_search_that_outlasts_every_lease_is_answered() -> Result<()> {
         };
         assert_eq!(send_read("/indexes/parts/search", header).await?.status, 200, "{header:?}");
         assert_eq!(send_read(DOCUMENTS_PATH, ("Lockstep-Read", "fresh")).await?.status, 503);
+    }
+    Ok(())
+}
+
+/// Returns the response to `request`, whose body must be a flat JSON object.
+async fn send_raw_request(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    request: &str,
+) -> Result<String> {
+    stream.write_all(request.as_bytes()).await?;
+    let mut bytes = Vec::new();
+    while !bytes.ends_with(b"}") {
+        let byte_count =
+            tokio::time::timeout(DEFAULT_TIMEOUT, stream.read_buf(&mut bytes)).await??;
+        ensure!(byte_count > 0, "closed after {}", bytes.escape_ascii());
+    }
+    Ok(String::from_utf8(bytes)?)
+}
+
+/// Passes health checks, and answers every write of `[]` with 202.
+async fn start_accepting_node() -> Result<String> {
+    let (url, mut requests) = start_manual_node().await?;
+    tokio::spawn(async move {
+        while let Some(mut stream) = requests.recv().await {
+            tokio::spawn(async move {
+                read_until(&mut stream, &mut Vec::new(), b"[]").await?;
+                send_response(&mut stream, 202).await
+            });
+        }
+    });
+    Ok(url)
+}
+
+/// Fills `maxconn` with persistent connections, and returns the response to a write on each.
+async fn write_at_maxconn(node_url: String) -> Result<Vec<Result<String>>> {
+    const MAX_CONNECTION_COUNT: usize = 100;
+    let urls = std::iter::repeat_n(node_url, 5);
+    let directory = tempfile::tempdir()?;
+    let configuration = format!("global\n    maxconn {MAX_CONNECTION_COUNT}\n{CONFIGURATION}");
+    let (_haproxy, proxy) =
+        start_haproxy_with_configuration(&configuration, urls, directory.path()).await?;
+    let address = proxy.url.trim_start_matches("http://").to_owned();
+    drop(proxy);
+    let mut clients = Vec::new();
+    for _ in 0..MAX_CONNECTION_COUNT {
+        let mut client = TcpStream::connect(&address).await?;
+        send_raw_request(&mut client, HEALTH_REQUEST).await?;
+        clients.push(client);
+    }
+    let writes = clients.iter_mut().map(|client| send_raw_request(client, WRITE_REQUEST));
+    Ok(futures::future::join_all(writes).await)
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn writes_are_answered_while_clients_hold_maxconn_connections() -> Result<()> {
+    for response in write_at_maxconn(start_accepting_node().await?).await? {
+        let response = response?;
+        assert!(response.starts_with("HTTP/1.1 202"), "{response}");
+    }
+    Ok(())
+}
+
+/// An open bug: a write that skips the second pass loses its connection if its node fails.
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+#[should_panic(expected = "a write got no response")]
+async fn writes_at_maxconn_get_500_when_their_node_fails() {
+    let (url, mut requests) = start_manual_node().await.unwrap();
+    tokio::spawn(async move { while requests.recv().await.is_some() {} });
+    for response in write_at_maxconn(url).await.unwrap() {
+        let response = response.expect("a write got no response");
+        assert!(response.starts_with("HTTP/1.1 500"), "{response}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+async fn a_unix_socket_and_the_proxy_protocol_accept_one_write_for_each_connection() -> Result<()> {
+    let urls = std::iter::repeat_n(start_accepting_node().await?, 5);
+    let (directory, address) = (tempfile::tempdir()?, reserve_address()?);
+    let path = directory.path().join("socket");
+    let binds = format!("bind :7700\nbind {}\nbind {address} accept-proxy", path.display());
+    let configuration = CONFIGURATION.replace("bind :7700", &binds);
+    let _haproxy = start_haproxy_with_configuration(&configuration, urls, directory.path()).await?;
+    let mut tcp_client = TcpStream::connect(address.to_string()).await?;
+    let destination = tcp_client.peer_addr()?;
+    let header = format!("PROXY TCP4 127.0.0.1 {} 1 {}\r\n", destination.ip(), destination.port());
+    tcp_client.write_all(header.as_bytes()).await?;
+    for response in [
+        send_raw_request(&mut tcp_client, WRITE_REQUEST).await?,
+        send_raw_request(&mut UnixStream::connect(path).await?, WRITE_REQUEST).await?,
+    ] {
+        assert!(response.starts_with("HTTP/1.1 202"), "{response}");
+        assert!(response.contains("connection: close"), "{response}");
     }
     Ok(())
 }
