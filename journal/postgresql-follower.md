@@ -77,6 +77,10 @@ Floors cannot show a write that a recovery has lost since the last checkpoint. A
 uids, the follower therefore checks that its previous task exists, and otherwise exits, which repeats
 the changes since that checkpoint.
 
+Floors also survive a deletion of documents, so each checkpoint lists the deletion tasks since the previous
+one (`bugs/follower-accepts-emptied-index.md`). A swap can be undone between two checkpoints, so a batch
+with a gap in its task uids tests the floors at once (`bugs/follower-misses-undone-swap.md`).
+
 Cost: two tasks every 10 s while the database writes WAL (after a burst of 32 at idle moments), a slot
 that is up to 10 s behind, two floors for each reload, and one read of a task for each write that follows
 another client's. `restore-index --skip-task` repeats the checkpoints too, so the skipped task stays out.

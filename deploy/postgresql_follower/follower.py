@@ -82,7 +82,7 @@ class Follower:
         if is_complete:
             self.connection.confirm_lsn(self.reader.lsn)
         else:
-            self.request_reload(f"the index {self.index.uid} was replaced or restored")
+            self.request_reload(f"the index {self.index.uid} was replaced or has lost documents")
         return is_complete
 
     def copy_rows(self, keys: set[bytes | None], xids: set[int]) -> int:
@@ -90,6 +90,12 @@ class Follower:
         version = self.index.get_version()
         rows = self.table.read_rows(keys, xids)
         return self.index.write_rows(rows, version, self.get_loaded_fingerprint())
+
+    def verify_writes(self) -> bool:
+        """Returns False if writes went to another index. A swap can be undone before a checkpoint."""
+        if not self.index.has_task_gap or not (self.reload or self.is_loaded()):
+            return True
+        return self.index.verify_floors(self.get_loaded_fingerprint())
 
     def apply_batch(self) -> None:
         """Applies the next changes, and the next keys of a reload."""
@@ -110,7 +116,9 @@ class Follower:
             # The reload must see these transactions.
             self.table.read_rows([], changes.xids)
             return
-        if reload and keys:
+        if not self.verify_writes():
+            self.request_reload(f"the index {self.index.uid} was replaced or restored")
+        elif reload and keys:
             key_count = 2 * len(keys) if byte_count < RELOAD_BATCH_BYTES else len(keys) // 2 + 1
             reload.batch_key_count = min(key_count, MAX_BATCH_KEY_COUNT)
         elif reload:

@@ -7,7 +7,8 @@ whereas an LSN does after a failover or restore, and a clock can at any time.
 import json
 import re
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import FollowerError, log_message
@@ -44,6 +45,11 @@ def parse_id(key_json: bytes) -> str | None:
     return text if is_valid else None
 
 
+def parse_metadata(task: Any) -> re.Match[str] | None:
+    """Returns None for the task of another client."""
+    return METADATA_PATTERN.fullmatch(task.get("customMetadata") or "")
+
+
 class Index:
     def __init__(self, client: Client, uid: str, key_column: str) -> None:
         self.client, self.uid, self.key_column = client, uid, key_column
@@ -52,9 +58,22 @@ class Index:
         self.last_task_uid = 0
         # False while the next checkpoint would notice the loss of the last task.
         self.has_unchecked_task = False
+        # True if another client's task, which can be a swap, precedes an unverified write.
+        self.has_task_gap = False
+
+    def check_primary_key(self) -> None:
+        """Fails if the index has another primary key. The API key need not have `indexes.get`."""
+        matches = self.fetch_recent_metadata()
+        if not matches or not matches[0]:
+            query = urlencode({"primaryKey": self.key_column, "skipCreation": "true"})
+            self.client.run_task("POST", f"{self.path}/documents?{query}", self.build_unused_row())
+
+    def build_unused_row(self) -> bytes:
+        return json.dumps([{self.key_column: str(uuid.uuid4())}]).encode()
 
     def set_version_attribute(self) -> None:
         """Precedes every write. It clears the floors of another attribute, so refusals come first."""
+        self.check_primary_key()
         body = json.dumps(VERSION_ATTRIBUTE).encode()
         task = self.client.run_task("PUT", f"{self.path}/settings/version-attribute", body)
         self.last_task_uid, self.has_unchecked_task = task["uid"], False
@@ -63,11 +82,43 @@ class Index:
         """Returns the version for the next read. One less still exceeds that of every write."""
         return MIN_VERSION + 2 * self.last_task_uid + 1
 
-    def resume_checkpoint(self, fingerprint: str, lsn: int) -> bool:
-        """Returns whether the index has every change up to `lsn` of the table with `fingerprint`."""
+    def fetch_recent_metadata(self) -> list[re.Match[str] | None]:
+        """Returns the metadata of the last writes, newest first, and None for another client's."""
         query = {"indexUids": self.uid, "statuses": "succeeded", "types": WRITE_TASK_TYPES}
         tasks = self.client.send_request("GET", f"/tasks?{urlencode(query)}")["results"]
-        matches = [METADATA_PATTERN.fullmatch(task.get("customMetadata") or "") for task in tasks]
+        return [parse_metadata(task) for task in tasks]
+
+    def iterate_deletions(self) -> Iterator[Any]:
+        """Yields the index's succeeded `documentDeletion` tasks, newest first."""
+        query = {"indexUids": self.uid, "statuses": "succeeded", "types": "documentDeletion"}
+        while True:
+            page = self.client.send_request("GET", f"/tasks?{urlencode(query)}")
+            yield from page["results"]
+            if page["next"] is None:
+                return
+            query["from"] = page["next"]
+
+    def has_foreign_deletion(self) -> bool:
+        """Returns whether another client has deleted documents since the previous checkpoint.
+
+        During a load only a deletion of all documents counts, so that a client that deletes
+        periodically cannot prevent every load from finishing.
+        """
+        load_id, number = self.checkpoint.load_id, self.checkpoint.number
+        for task in self.iterate_deletions():
+            if match := parse_metadata(task):
+                # The deletion task of a checkpoint has the number of its predecessor.
+                if match[3] == load_id and int(match[4]) <= number - 2:
+                    break
+            elif task["details"].get("deletedDocuments") and (
+                number > 2 or "providedIds" not in task["details"]
+            ):
+                return True
+        return False
+
+    def resume_checkpoint(self, fingerprint: str, lsn: int) -> bool:
+        """Returns whether the index has every change up to `lsn` of the table with `fingerprint`."""
+        matches = self.fetch_recent_metadata()
         if not matches or not matches[0]:
             return False
         # The last task can be a late request of an earlier process.
@@ -78,6 +129,12 @@ class Index:
         return self.verify_checkpoint(fingerprint)
 
     def verify_checkpoint(self, fingerprint: str) -> bool:
+        is_complete = self.verify_floors(fingerprint)
+        if is_complete:
+            self.has_unchecked_task = False
+        return is_complete and not self.has_foreign_deletion()
+
+    def verify_floors(self, fingerprint: str) -> bool:
         """Changes nothing: an update through an array is skipped below a floor, and else fails."""
         ids, version = self.checkpoint.list_ids(), self.checkpoint.get_test_version()
         rows = [{self.key_column: id_, "checkpoint": [0], "checkpoint.test": 0} for id_ in ids]
@@ -90,12 +147,15 @@ class Index:
             if error.code != "invalid_document_update":
                 raise
             return False
-        self.has_unchecked_task = False
+        self.has_task_gap = False
         return outdated_count == len(ids)
 
     def start_load(self) -> None:
-        self.checkpoint = Checkpoint(uuid.uuid4().hex)
-        self.delete_documents(self.checkpoint.list_ids(), self.checkpoint.get_floor(), "")
+        checkpoint = Checkpoint(uuid.uuid4().hex)
+        # Only this task has the number 0, at which `has_foreign_deletion` stops.
+        self.checkpoint = Checkpoint(checkpoint.load_id, number=0)
+        self.delete_documents(checkpoint.list_ids(), checkpoint.get_floor(), "")
+        self.checkpoint = checkpoint
 
     def write_checkpoint(self, fingerprint: str, lsn: int) -> bool:
         """Records that every change up to `lsn` is written. Returns False if the index lacks one."""
@@ -123,8 +183,10 @@ class Index:
             f"follow-postgresql {self.get_version()} {fingerprint} {checkpoint}"
         )
         task = self.client.run_task(method, f"{self.path}/{route}?{urlencode(query)}", body)
-        if self.has_unchecked_task and task["uid"] != self.last_task_uid + 1:
-            self.check_last_task()
+        if task["uid"] != self.last_task_uid + 1:
+            self.has_task_gap = True
+            if self.has_unchecked_task:
+                self.check_last_task()
         self.last_task_uid, self.has_unchecked_task = task["uid"], True
         return task["details"].get("outdatedDocuments") or 0
 
@@ -208,7 +270,7 @@ class Index:
         self.run_task(
             "POST",
             "documents",
-            json.dumps([{self.key_column: str(uuid.uuid4())}]).encode(),
+            self.build_unused_row(),
             version,
             "",
             primaryKey=self.key_column,

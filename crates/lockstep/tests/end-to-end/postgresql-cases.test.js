@@ -469,6 +469,81 @@ for (const isStopped of [false, true]) {
   });
 }
 
+const DELETION_CASES = {
+  "all documents": ["DELETE", "/indexes/parts/documents"],
+  "one document": ["DELETE", "/indexes/parts/documents/7"],
+};
+
+for (const [name, request] of Object.entries(DELETION_CASES)) {
+  test(`another client's deletion of ${name} causes one reload`, async (context) => {
+    const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+    await cluster.runTask("PUT", "/indexes/parts/settings/filterable-attributes", ["price"]);
+    await fixture.runSql("UPDATE parts SET price = 11 WHERE id = 1");
+    await fixture.checkEqualCopy();
+    await cluster.runTask(...request);
+    await fixture.checkEqualCopy();
+    await fixture.stopFollower();
+    fixture.follower.start();
+    await fixture.checkEqualCopy();
+    assert.equal(fixture.follower.log.match(/loading/g).length, 2, fixture.follower.log);
+  });
+}
+
+test("a load is repeated after a deletion of all documents", async (context) => {
+  const fixture = await Fixture.create(context, PARTS_SQL);
+  fixture.onWrite = async ({ url }) => {
+    if (!url.includes("deleteMissing")) return;
+    fixture.onWrite = () => {};
+    await cluster.runTask(...DELETION_CASES["all documents"]);
+  };
+  fixture.startFollower();
+  await fixture.checkEqualCopy();
+});
+
+/** Swaps in an index for the next write of rows, and undoes that `laterCount` requests after it. */
+async function writeDuringSwap(context, laterCount) {
+  context.after(() => cluster.runTask("DELETE", "/indexes/other"));
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  await cluster.runTask("PUT", "/indexes/other/settings/version-attribute", "xmin");
+  const swapIndexes = () =>
+    cluster.runTask("POST", "/swap-indexes", [{ indexes: ["parts", "other"] }]);
+  let requestCount = 0;
+  fixture.onWrite = async ({ url, body }) => {
+    if (requestCount === 0 && !body.includes('"price":20')) return;
+    if (requestCount++ === 0) return swapIndexes();
+    if (requestCount <= laterCount && !url.includes("delete-batch")) return;
+    fixture.onWrite = () => {};
+    await swapIndexes();
+  };
+  await fixture.runSql("UPDATE parts SET price = 20 WHERE id = 1");
+  await fixture.postgresql.waitForSlot("parts");
+  return fixture;
+}
+
+test("a write during a swap that is undone before the next checkpoint is repeated", async (context) => {
+  const fixture = await writeDuringSwap(context, 2);
+  await fixture.checkEqualCopy();
+});
+
+// A known issue: the write and the test of the floors are separate tasks.
+test("expected to fail: a write is repeated if both swaps enclose only its batch", async (context) => {
+  await writeDuringSwap(context, 1);
+  const [{ price }] = await readDocuments(cluster.url, "parts");
+  assert.throws(() => assert.equal(price, 20, "the write is lost"), /the write is lost/);
+});
+
+test("an index with another primary key is refused unchanged", async (context) => {
+  const fixture = await Fixture.create(context, PARTS_SQL);
+  const path = "/indexes/parts/settings/version-attribute";
+  await cluster.runTask("PUT", path, "revision");
+  await cluster.runTask("POST", "/indexes/parts/documents?primaryKey=code", [
+    { code: 1, revision: 1 },
+  ]);
+  fixture.startFollower();
+  await fixture.follower.waitForMessage(/index_primary_key_already_exists/);
+  assert.equal(await cluster.call("GET", path), "revision");
+});
+
 test("a write that the cluster loses is repeated", async (context) => {
   const fixture = await Fixture.createLoaded(context, PARTS_SQL);
   // Before the next request, the write and its task vanish, as in a recovery of the cluster.
