@@ -191,7 +191,11 @@ fn remove_file_watch(cluster: &Cluster, path: &Path) -> Result<()> {
         if let Some((watch, _)) = watches.find_map(|watch| watch.split_once(&inode_field)) {
             let descriptor = entry.file_name().to_string_lossy().parse()?;
             let process = pidfd_open(pid, PidfdFlags::empty())?;
-            let copy = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?;
+            let copy = match pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty()) {
+                // A container may forbid this call. The watch then reports the truncation.
+                Err(rustix::io::Errno::PERM) => return Ok(()),
+                result => result?,
+            };
             return Ok(rustix::fs::inotify::remove_watch(copy, i32::from_str_radix(watch, 16)?)?);
         }
     }
