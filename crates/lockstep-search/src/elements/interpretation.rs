@@ -4,7 +4,7 @@
 //! 2. A value is *common* if fewer than half of the documents with it in their title have it in an
 //!    element.
 //! 3. A *reading* is two or more mentions with one value for each field. The first that some element
-//!    satisfies becomes the condition, unless the whole query is a part number.
+//!    satisfies becomes the condition, with its alternatives, unless the whole query is a part number.
 //! 4. If the mentions contradict every element, the query stays text and requires all its words.
 //!
 //! Each step asks its [`Probe`]s at once, because on a partitioned index that takes a round.
@@ -26,6 +26,8 @@ use crate::SearchRequest;
 const PLACEHOLDER_BOUNDS: [i64; 2] = [0, 9999];
 /// A number outside the stored bounds is at most this far from a bound of its element.
 const MAX_BOUND_DISTANCE: i64 = 30;
+/// A final word of at most this many letters may start any word, so it adds no alternative.
+const MAX_PREFIX_LENGTH: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Interpretation {
@@ -33,7 +35,7 @@ pub(crate) struct Interpretation {
     pub text: String,
     /// The `appliedFilter`.
     pub filter: Option<String>,
-    /// The words name an element that no document has. A hit that lacks one would fit another.
+    /// The text has a value that `filter` lacks. A hit without that word would fit another element.
     pub requires_all_words: bool,
 }
 
@@ -61,13 +63,15 @@ pub(crate) fn interpret_query(
         let mut mentions = reader.find_mentions(&words, &is_taken, run_probes)?;
         if !names_two_fields(mentions.iter()) {
             continue;
-        } else if reader.mark_common_values(&mut mentions, run_probes)? {
+        } else if reader.mark_common_values(&words, &mut mentions, run_probes)? {
             return Ok(None);
         }
+        mentions.retain(|it| it.is_value() || !it.is_common);
         let readings = list_readings(&mentions, words.len());
         let selected = reader.select_readings(&words, &readings, run_probes)?;
         if let Some(first) = selected.first() {
             first.iterate_words().for_each(|word| is_taken[word] = true);
+            requires_all_words |= first.unfinished.is_some();
             let mut conditions =
                 selected.iter().map(|it| format_conjunction(&it.mentions)).unique();
             filters.push(reader.format_element(&conditions.join(" OR ")));
@@ -217,17 +221,22 @@ impl ArrayReader<'_> {
     /// Returns whether the whole query is a part number.
     fn mark_common_values(
         &self,
+        words: &[Word],
         mentions: &mut [Mention],
         run_probes: RunProbes,
     ) -> Result<bool, ApiError> {
-        // A number that a range has is read as such, whatever the titles say.
+        // A number between the stored bounds is read as such, whatever the titles say.
         let field_count = self.declaration.query_fields.len();
-        let is_value = |it: &&mut Mention| it.conditions.keys().all(|&field| field < field_count);
-        let values = Vec::from_iter(mentions.iter_mut().filter(is_value));
+        let is_value = |it: &Mention| it.conditions.keys().all(|&field| field < field_count);
+        let may_be_common = |it: &&mut Mention| is_value(it) || it.proximity_condition.is_some();
+        let values = Vec::from_iter(mentions.iter_mut().filter(may_be_common));
         let probes = values.iter().map(|mention| Probe::Titles {
             path: self.array.into(),
             filter: self.format_element(&mention.format_condition()),
-            spellings: mention.spellings.clone(),
+            spellings: match mention.is_value() {
+                true => mention.spellings.clone(),
+                false => vec![self.request.query[words[mention.words.start].bytes.clone()].into()],
+            },
         });
         let part_number = Probe::PartNumber { query: self.request.query.clone() };
         let findings = run_probes(probes.chain([part_number]).collect())?;
@@ -239,40 +248,55 @@ impl ArrayReader<'_> {
         Ok(findings.last().is_some_and(Finding::exists))
     }
 
-    /// Returns the first of `readings` that some element satisfies, and the other such readings of
-    /// its words. Those are usually the words of the very first, so the rest wait for a second round.
+    /// Returns the first of `readings` that some element satisfies, and its satisfied alternatives.
+    /// That is usually the very first, so all but its alternatives wait for a second round.
     fn select_readings<'r, 'm>(
         &self,
         words: &[Word],
         readings: &'r [Reading<'m>],
         run_probes: RunProbes,
     ) -> Result<Vec<&'r Reading<'m>>, ApiError> {
-        let batches: (Vec<_>, _) = readings.iter().partition(|it| it.has_same_words(&readings[0]));
-        for mut batch in <[_; 2]>::from(batches).into_iter().filter(|batch| !batch.is_empty()) {
-            let conditions = Vec::from_iter(batch.iter().map(|it| self.list_conditions(words, it)));
+        let batches: (Vec<_>, _) =
+            (0..readings.len()).partition(|&index| readings[index].is_alternative(&readings[0]));
+        let mut results = vec![None; readings.len()];
+        for batch in <[_; 2]>::from(batches).into_iter().filter(|batch| !batch.is_empty()) {
+            let conditions =
+                Vec::from_iter(batch.iter().map(|&it| self.list_conditions(words, &readings[it])));
             let probes = conditions.iter().flatten().map(|condition| Probe::Match {
                 path: self.array.into(),
                 filter: self.format_element(condition),
             });
             let findings = run_probes(probes.collect())?;
             let mut answers = findings.iter().map(Finding::exists);
-            let mut results = conditions.iter().map(|conditions| {
+            for (index, conditions) in batch.into_iter().zip(&conditions) {
                 let answers = Vec::from_iter(answers.by_ref().take(conditions.len()));
-                matches!(answers[..], [true, ..] | [_, true, false])
-            });
-            batch.retain(|_| results.next() == Some(true));
-            if let Some(&first) = batch.first() {
-                batch.retain(|reading| reading.has_same_words(first));
-                return Ok(batch);
+                results[index] = Some(matches!(answers[..], [true, ..] | [_, true, false]));
+            }
+            if results.iter().find(|result| **result != Some(false)) != Some(&None) {
+                break;
             }
         }
-        Ok(Vec::new())
+        let satisfied = readings.iter().zip(results).filter(|it| it.1 == Some(true));
+        let mut selected = Vec::from_iter(satisfied.map(|it| it.0));
+        let Some(&first) = selected.first().filter(|it| it.mentions.len() > 1) else {
+            return Ok(Vec::new());
+        };
+        // `2015 mercedes c e` may end inside `engine`.
+        let is_ignored_prefix = |mention: &&Mention| {
+            let rest = &self.request.query[words[mention.words.start].bytes.start..];
+            rest.len() <= MAX_PREFIX_LENGTH
+                && rest.chars().all(char::is_alphabetic)
+                && first.ignored.iter().any(|it| it.words == mention.words)
+        };
+        selected
+            .retain(|it| it.is_alternative(first) && !it.mentions.iter().any(is_ignored_prefix));
+        Ok(selected)
     }
 
     /// Lists one or three conditions. `reading` holds if an element satisfies the first, or if one
     /// satisfies the second and none the third.
     fn list_conditions(&self, words: &[Word], reading: &Reading) -> Vec<String> {
-        let (Reading { mentions, unfinished }, query) = (reading, &self.request.query);
+        let (Reading { mentions, unfinished, .. }, query) = (reading, &self.request.query);
         let proximity = mentions.iter().filter_map(|it| it.proximity_condition.clone());
         let whole = [format_conjunction(mentions)].into_iter().chain(proximity).join(" AND ");
         let Some(unfinished) = unfinished else { return vec![whole] };

@@ -66,6 +66,25 @@ impl Mention {
         self.words.start <= other.words.start && other.words.end <= self.words.end
     }
 
+    /// Whether it is the value of its field, rather than `other`, if only `number` accompanies them.
+    /// The earlier one is, unless the later one is longer and no farther from `number`.
+    fn is_preferred(&self, other: &Self, number: &Self) -> bool {
+        let get_length = |it: &Self| it.spellings.iter().map(|it| it.chars().count()).min();
+        let get_distance = |it: &Self| {
+            it.words
+                .start
+                .max(number.words.start)
+                .saturating_sub(it.words.end.min(number.words.end))
+        };
+        let overrides = |later: &Self, earlier: &Self| {
+            get_length(later) > get_length(earlier) && get_distance(later) <= get_distance(earlier)
+        };
+        match self.words.start < other.words.start {
+            true => !overrides(other, self),
+            false => overrides(self, other),
+        }
+    }
+
     /// Whether both can be in one reading, which has one value for each field.
     fn is_compatible(&self, other: &Self) -> bool {
         !self.overlaps_mention(other) && (self.conditions.len() > 1 || !self.has_same_fields(other))
@@ -75,18 +94,27 @@ impl Mention {
 pub(super) struct Reading<'m> {
     /// In the order of the query.
     pub mentions: Vec<&'m Mention>,
+    /// The other values of their fields, such as a trim or a quantity. They are not searched as text.
+    pub ignored: Vec<&'m Mention>,
     /// The first value that contradicts them unless the query is still being typed.
     pub unfinished: Option<&'m Mention>,
 }
 
 impl Reading<'_> {
-    /// Iterates over the indexes of its words, ascending.
+    /// Iterates over the indexes of the words that it takes from the text, ascending.
     pub fn iterate_words(&self) -> impl Iterator<Item = usize> {
-        self.mentions.iter().flat_map(|mention| mention.words.clone())
+        let mentions = self.mentions.iter().chain(&self.ignored);
+        mentions.flat_map(|mention| mention.words.clone()).sorted().dedup()
     }
 
-    pub fn has_same_words(&self, other: &Self) -> bool {
+    /// Whether both take the same words and ignore the same makes, so that `OR` may join them.
+    pub fn is_alternative(&self, other: &Self) -> bool {
+        let list_ignored_makes = |reading: &Self| {
+            let makes = reading.ignored.iter().filter(|it| it.has_first_field());
+            Vec::from_iter(makes.map(|it| it.words.clone()))
+        };
         self.iterate_words().eq(other.iterate_words())
+            && list_ignored_makes(self) == list_ignored_makes(other)
     }
 }
 
@@ -96,13 +124,23 @@ pub(super) fn names_two_fields<'m>(mentions: impl Iterator<Item = &'m Mention> +
 }
 
 /// Lists the readings with the most mentions first, and then by their earliest and longest mentions.
+/// A single mention follows if it spells the words of a reading, as the model `Ram 1500` does.
 pub(super) fn list_readings(all: &[Mention], word_count: usize) -> Vec<Reading<'_>> {
     let sorted = all.iter().sorted_by_key(|it| (it.words.start, Reverse(it.words.end)));
     let sorted = Vec::from_iter(sorted);
     let subsets =
         (2..=all.len()).rev().flat_map(|count| sorted.iter().copied().combinations(count));
     let readings = subsets.filter_map(|mentions| create_reading(mentions, all, word_count));
-    readings.take(MAX_READING_COUNT).collect()
+    let mut readings = Vec::from_iter(readings.take(MAX_READING_COUNT));
+    for mention in all {
+        let has_same_words = |reading: &&Reading| {
+            reading.mentions.iter().flat_map(|it| it.words.clone()).eq(mention.words.clone())
+        };
+        if let Some(ignored) = readings.iter().find(has_same_words).map(|it| it.ignored.clone()) {
+            readings.push(Reading { mentions: vec![mention], ignored, unfinished: None });
+        }
+    }
+    readings
 }
 
 /// Returns `None` unless `mentions` name one element and account for the rest of `all`.
@@ -118,16 +156,21 @@ fn create_reading<'m>(
     }
     let is_text = |word: &usize| !mentions.iter().any(|it| it.words.contains(word));
     let value_count = mentions.iter().filter(|it| it.is_value()).count();
-    let mut unfinished = Vec::new();
+    let number = mentions.iter().find(|it| !it.is_value());
+    let (mut ignored, mut unfinished) = (Vec::new(), Vec::new());
     for other in all.iter().filter(|it| !it.is_optional()) {
         if !other.words.clone().any(|word| is_text(&word)) {
             continue;
         }
-        // In `civic ex`, the first model is the vehicle. A later one needs another value, such as its make.
-        let is_field_named = |&field: &usize| {
-            let is_preferred = |it: &Mention| it.words.start < other.words.start || value_count > 1;
-            mentions.iter().any(|it| it.has_only_field(field) && is_preferred(it))
+        // In `2012 civic ex`, only one model is the vehicle. With a make, any model of it may be.
+        let is_preferred = |it: &&Mention| match number {
+            _ if value_count > 1 => true,
+            Some(number) if it.is_value() => it.is_preferred(other, number),
+            _ => !it.is_optional() || it.words.start < other.words.start,
         };
+        let find_rival =
+            |&field: &usize| mentions.iter().copied().find(|it| it.has_only_field(field));
+        let rivals: Option<Vec<_>> = other.conditions.keys().map(find_rival).collect();
         let is_inside_text = |it: &Mention| {
             it.words != other.words
                 && it.contains_mention(other)
@@ -135,16 +178,21 @@ fn create_reading<'m>(
         };
         // `grand cherokee` never names a Cherokee.
         let is_split = mentions.iter().any(|it| other.contains_mention(it));
-        if !is_split
-            && (other.conditions.keys().all(is_field_named) || all.iter().any(is_inside_text))
-        {
+        if !is_split && all.iter().any(is_inside_text) {
+            continue;
+        } else if let Some(rivals) = rivals.filter(|_| !is_split) {
+            if !rivals.iter().all(is_preferred) {
+                return None;
+            }
+            ignored.push(other);
             continue;
         } else if !other.is_value() || word_count - other.words.start > MAX_VALUE_WORD_COUNT {
             return None;
         }
         unfinished.push(other);
     }
-    Some(Reading { mentions, unfinished: unfinished.into_iter().min_by_key(|it| it.words.start) })
+    let unfinished = unfinished.into_iter().min_by_key(|it| it.words.start);
+    Some(Reading { mentions, ignored, unfinished })
 }
 
 /// Whether the reading with `mentions` may take the `common` one as a value.

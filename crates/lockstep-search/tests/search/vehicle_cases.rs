@@ -170,6 +170,96 @@ fn one_element_satisfies_the_whole_reading() {
     }
 }
 
+fn check_hits(engine: &TestEngine, cases: &[(&str, &[u64])]) {
+    for (query, expected_ids) in cases {
+        let mut ids = engine.search_ids(json!({"q": query}));
+        ids.sort_unstable();
+        assert_eq!(ids, *expected_ids, "{query}");
+    }
+}
+
+#[test]
+fn a_short_value_before_the_vehicle_selects_no_other_vehicle() {
+    let engine = create_pumps(&[
+        create_fit("Honda", "Civic", [2006, 2016]),
+        create_fit("Mazda", "2", [2011, 2014]),
+        create_fit("Lexus", "LX", [2008, 2020]),
+        create_fit("Audi", "A4", [2008, 2020]),
+        create_fit("Audi", "Quattro", [1980, 1991]),
+    ]);
+    let cases: [(&str, &[u64]); 6] = [
+        ("2 water pump 2012 civic", &[0]),
+        ("2 water pump 2015 civic", &[0]),
+        ("water pump lx civic 2012", &[0]),
+        ("water pump civic lx 2012", &[0]),
+        ("water pump civic 2012 lx", &[0]),
+        ("2012 a4 quattro water pump", &[3]),
+    ];
+    check_hits(&engine, &cases);
+}
+
+#[test]
+fn a_final_model_of_another_make_is_required() {
+    let engine = create_pumps(&[
+        create_fit("Toyota", "Tundra", [2010, 2020]),
+        create_fit("Scion", "xB", [2008, 2015]),
+        create_fit("Lexus", "TU", [2008, 2015]),
+    ]);
+    check_hits(&engine, &[("water pump 2012 toyota xb", &[]), ("water pump 2012 toyota tu", &[0])]);
+}
+
+#[test]
+fn a_make_and_its_model_also_match_the_model_that_they_spell() {
+    let engine = create_pumps(&[
+        create_fit("Dodge", "Ram 1500", [1994, 2010]),
+        create_fit("Ram", "1500", [2011, 2024]),
+        create_fit("Ram", "2500", [2011, 2024]),
+    ]);
+    check_hits(&engine, &[("ram 1500 water pump", &[0, 1]), ("dodge ram 1500 water pump", &[0])]);
+}
+
+#[test]
+fn a_second_value_of_a_field_is_an_alternative_or_ignored() {
+    let engine = create_pumps(&[
+        create_fit("Ford", "Mustang", [2005, 2020]),
+        create_fit("Ford", "GT", [2005, 2006]),
+        create_fit("Honda", "Civic", [2012, 2013]),
+        create_fit("Honda", "Civic", [2014, 2015]),
+        create_fit("Honda", "Accord", [2012, 2015]),
+        create_fit("Infiniti", "EX", [2008, 2013]),
+    ]);
+    let cases: [(&str, &[u64]); 7] = [
+        ("2015 ford mustang gt", &[0]),
+        ("2005 ford mustang gt", &[0]),
+        ("2012 civic ex", &[2]),
+        ("honda civic 2013 2014 water pump", &[2, 3]),
+        ("civic 2013 2014", &[2, 3]),
+        ("2013 honda civic accord", &[2, 4]),
+        ("2013 honda civic accord mirror", &[]),
+    ];
+    check_hits(&engine, &cases);
+}
+
+#[test]
+#[should_panic(expected = "2015 golf gti water pump")]
+fn two_models_of_one_make_are_alternatives_without_the_make() {
+    let fits = ["Golf", "GTI"].map(|model| create_fit("Volkswagen", model, [2010, 2020]));
+    check_hits(&create_pumps(&fits), &[("2015 golf gti water pump", &[0, 1])]);
+}
+
+#[test]
+fn a_number_of_titles_outside_the_bounds_stays_text() {
+    let current = json!({"make": "Honda", "model": "Civic", "yearFrom": 2022});
+    let parts = json!([
+        {"id": 0, "name": "Key battery 2032", "fits": [create_fit("Honda", "Civic", [2012, 2021])]},
+        {"id": 1, "name": "Starter battery from 2025", "fits": [current]},
+        {"id": 2, "name": "Starter battery", "fits": [current]},
+    ]);
+    let cases: [(&str, &[u64]); 2] =
+        [("honda civic battery 2032", &[0]), ("honda civic battery 2025", &[1, 2])];
+    check_hits(&TestEngine::with_index(create_settings(), parts), &cases);
+}
+
 #[test]
 fn an_open_or_placeholder_bound_has_the_nearby_years() {
     for (lower, upper) in [(json!(null), json!(null)), (json!(0), json!(9999))] {

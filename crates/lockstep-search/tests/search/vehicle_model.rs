@@ -220,22 +220,32 @@ pub fn interpret_words(
     let documents = Vec::from_iter(documents.map(|it| (it, filters.list_visible(it))));
     let elements = || documents.iter().flat_map(|(_, elements)| elements.iter().copied());
     let read_word = |(position, word): (usize, &String)| {
+        let is_common = |condition: &Condition| {
+            let titled = documents.iter().filter(|(document, _)| {
+                document["name"].as_str().unwrap().split(' ').contains(&word.as_str())
+            });
+            let fits =
+                titled.map(|(_, it)| it.iter().any(|it| condition.matches_element(it))).counts();
+            fits.get(&false) > fits.get(&true)
+        };
         if let Ok(year) = word.parse::<f64>() {
             let bounds = elements().flat_map(list_bounds).minmax().into_option();
             let is_optional = !bounds.is_some_and(|it| (it.0..=it.1).contains(&year));
             let condition = Condition::Year("=", year);
-            return Some(Mention { position, name: "year", condition, is_optional });
+            let is_text = is_optional && is_common(&condition);
+            return (!is_text).then_some(Mention {
+                position,
+                name: "year",
+                condition,
+                is_optional,
+            });
         }
         let (name, value) =
             elements().cartesian_product(["make", "model"]).find_map(|(it, name)| {
                 Some((name, it[name].as_str().filter(|value| value.eq_ignore_ascii_case(word))?))
             })?;
         let condition = Condition::Equals(name, value.to_owned());
-        let titled = documents.iter().filter(|(document, _)| {
-            document["name"].as_str().unwrap().split(' ').contains(&word.as_str())
-        });
-        let fits = titled.map(|(_, it)| it.iter().any(|it| condition.matches_element(it))).counts();
-        Some(Mention { position, name, condition, is_optional: fits.get(&false) > fits.get(&true) })
+        Some(Mention { position, name, is_optional: is_common(&condition), condition })
     };
     let mentions = Vec::from_iter(words.iter().enumerate().filter_map(read_word));
     let required = || mentions.iter().filter(|it| !it.is_optional);
@@ -247,7 +257,20 @@ pub fn interpret_words(
                 || has_make_and_model && required().all(|other| other.name != it.name)
         };
         let is_accounted_for = |other: &Mention| {
-            let is_preferred = |it: &Mention| it.position <= other.position || has_make_and_model;
+            let is_preferred = |it: &Mention| {
+                let is_first = it.position <= other.position;
+                if has_make_and_model || it.position == other.position {
+                    return true;
+                } else if it.name == "year" {
+                    return is_first || !it.is_optional;
+                }
+                let year = reading.iter().find(|it| it.name == "year").unwrap().position;
+                let (earlier, later) =
+                    (it.position.min(other.position), it.position.max(other.position));
+                let is_later_preferred = words[later].len() > words[earlier].len()
+                    && later.abs_diff(year) <= earlier.abs_diff(year);
+                is_first != is_later_preferred
+            };
             reading.iter().any(|it| it.name == other.name && is_preferred(it))
         };
         reading.iter().map(|it| it.name).all_unique()
@@ -255,12 +278,20 @@ pub fn interpret_words(
             && required().all(is_accounted_for)
             && elements().any(|element| reading.iter().all(|it| it.matches_element(element)))
     };
-    let mut subsets = [3, 2].into_iter().flat_map(|count| mentions.iter().combinations(count));
-    let reading = subsets.find(is_reading).unwrap_or_default();
-    let text =
-        words.iter().enumerate().filter(|(at, _)| reading.iter().all(|it| it.position != *at));
-    let text = text.map(|(_, word)| word.clone()).collect();
-    (reading.iter().map(|it| it.condition.clone()).collect(), text)
+    let subsets = [3, 2].into_iter().flat_map(|count| mentions.iter().combinations(count));
+    let readings = Vec::from_iter(subsets.filter(is_reading));
+    let Some(first) = readings.first() else { return (Vec::new(), words.to_vec()) };
+    // Alternatives have the same make and the same optional words.
+    let list_fixed_positions = |reading: &[&Mention]| {
+        let fixed = reading.iter().filter(|it| it.is_optional || it.name == "make");
+        Vec::from_iter(fixed.map(|it| it.position))
+    };
+    let alternatives = (readings.iter())
+        .filter(|it| list_fixed_positions(it) == list_fixed_positions(first))
+        .map(|reading| Condition::And(reading.iter().map(|it| it.condition.clone()).collect()));
+    let is_text = |at: usize| first.iter().copied().chain(required()).all(|it| it.position != at);
+    let text = words.iter().enumerate().filter(|(at, _)| is_text(*at));
+    (vec![Condition::Or(alternatives.collect())], text.map(|(_, word)| word.clone()).collect())
 }
 
 struct Mention {
