@@ -468,3 +468,23 @@ No answer was wrong. **The factor of 2 is missed**: the pairs give 1.85, 1.49 an
 
 **Two things are unexplained.** The peak of 53b453e7 varied by 57%, and that of 7761dc8 by 9%. And in the second pair, both failed their first step, but 7761dc8 by only
 0.2 ms, before it failed two lower rates. Had that step passed, the ratio of the medians would be 1.53.
+
+## The first bug fixes of 0.5.0
+
+6be9750c has the fixes of filters, prices, search rules and vehicles, but not the later ones of feeds and read routing. It ran alternately with 0.4.0 on an
+otherwise idle virtual machine with 32 cores:
+
+```sh
+lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 24000000 --indexes 40 --profile part-numbers --seed 5107 \
+  --data-dir data --steps 4 --audits 2
+```
+
+| Three runs | 0.4.0 | 6be9750c |
+| --- | --- | --- |
+| Searches/s per core | 3,544, 3,930, 3,968 | 3,369, 3,910, 4,006 |
+| Their p99 in ms | 5.3, 12.9, 13.4 | 5.3, 11.1, 13.2 |
+| Load in s | 77.5, 74.3, 65.3 | 61.4, 64.4, 65.8 |
+| Wrong answers | 0 | 0 |
+
+The ratio of the median rates is 0.995, and four steps resolve about 5%. The host disturbed the new build's first run, whose CPUs waited for 404 s. Above
+its capacity, the new build refused more searches in most comparable steps, such as 30,062 against 7,204 at 4,100 a core. That was not investigated.
