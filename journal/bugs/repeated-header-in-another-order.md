@@ -23,3 +23,13 @@ the names. The limit is a second header that moves no name and renames the key, 
 
 A tester of that change saw `BOI,Boise,ID` refused below `id,city,state`. A row without digits stands out only among records that have some, so a
 moved name now counts only below a record with a digit.
+
+## A header with only new names
+
+`sku,quantity,cost` below `id,price,stock` moves no name, and was stored as a part. A row of distinct words without a digit now has two readings if it is the first text in two columns that
+have had digits. The ids count as a column. The test is `a_second_header_without_a_moved_name_is_refused`.
+
+**Cost.** `WIPER,Blade,POA` needs `csvMode=strict` if every id and every price above it has a digit.
+
+**Limit.** Below records that are text themselves, a header with only new names is a valid record of the same form, such as `sku,town,region` below `SEA,Seattle,WA`. Only the meaning of
+the words differs, so a reader that refuses it refuses every table of text.

@@ -34,5 +34,16 @@ numbers are too low, and prose that ends in a digit needs `csvMode=strict`. The 
 
 The same tester saw two lines of prose refused beside a padded cell. They are accepted if they have no digit. With one, they have the form of `A8, "Clamp, 90` above `A9, Hose 12 in", 100`.
 
-**Open.** A description of two lines with `50,000 miles` or `&nbsp;` is refused in a narrow file, and 0.4.0 accepted it. The column types would rule out its
-second reading, but the check does not know them. `a_description_of_two_lines_with_a_digit_group_is_accepted` is expected to fail.
+## The rows of a table resemble each other
+
+Two faults remained. `A8,"Clamp, 12.50` above `A9, Hose 12 in",113` was joined, and a description of two lines with `50,000 miles` or `&nbsp;` was refused in a narrow file, which
+0.4.0 accepted. Spaces cannot separate these, but the second reading can: it is a table only if its two rows have the same kinds of cell in the other columns (`A8` and `A9`,
+`12.50` and `113`). Such a cell is refused however it is spaced. That in turn lets a digit group and an entity count as prose, while `OC 90,"Hose` above `OC 91,150 mm"` stays refused.
+The declared column types were not used, because `lockstep import` infers them later.
+
+**Tests.** `a_description_of_two_lines_with_a_digit_group_is_accepted` and `a_stray_quote_joins_no_rows_that_have_the_form_of_prose`.
+
+**Cost.** `A1,"Wheel bolt⏎M12, zinc plated"` in a file of two columns needs `csvMode=strict`.
+
+**Limit.** `Clip,"Clamp, POA⏎Hose, Hose 12 in",113` is still one row. Proof that some such files remain: a writer that follows RFC 4180 produces these same bytes from one row with a
+description, and for every cell of prose with enough delimiters, the unescaped rows exist too. A reader sees only the bytes, so it either refuses all such prose or joins the rows that spell it.

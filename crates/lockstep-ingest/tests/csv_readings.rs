@@ -449,24 +449,42 @@ fn the_header_of_a_second_file_is_no_document() {
 }
 
 #[test]
-#[should_panic(expected = "the description is refused")]
 fn a_description_of_two_lines_with_a_digit_group_is_accepted() {
-    let file = "id,description,price:number\nA1,\"Pad, ceramic\nGood for 50,000 miles.\",5\n";
-    assert!(upload_file(CSV, file).is_ok(), "the description is refused");
+    for text in ["Pad, ceramic\nGood for 50,000 miles.", "Jack, steel\n1,200 lbs capacity"] {
+        assert_accepted(&format!("id,description,price:number\nA1,\"{text}\",5\n"), 1);
+        assert_accepted(&format!("id,description\nA1,\"{text}\"\n"), 1);
+    }
+    assert_accepted("id;text;price\nA1;\"Pad&nbsp;12 mm\nFits&#160;Golf\";5\n", 1);
+    assert_ambiguous("id,name\nW712,\"Hose\nOC 91,150 mm\"\n", JOINED_ROWS, 1);
+    assert_ambiguous("id,name,price\n7,\"Hose 5,120\n8,150 mm\",113\n", JOINED_ROWS, 1);
 }
 
 #[test]
-#[should_panic(expected = "the second header is a document")]
 fn a_second_header_without_a_moved_name_is_refused() {
-    let file = "id,price,stock\nA1,34.90,5\nsku,quantity,cost\nA2,3,12\n";
-    assert!(upload_file(CSV, file).is_err(), "the second header is a document");
+    for (record, header) in [
+        ("A1,34.90,5", "sku,quantity,cost"),
+        ("A1,34.90,5", "Artikel,Bestand,Preis"),
+        ("bolt,34.90,5", "sku,quantity,cost"),
+        ("A1,Pad,5", "sku,cost,title"),
+    ] {
+        let file = format!("id,a,b\n{record}\n{header}\nA2,3,12\n");
+        assert_ambiguous(&file, "or the header of a second table", 3);
+    }
+    assert_accepted("id,price,stock\nA1,34.90,5\nWIPER,POA,POA\n", 2);
+    assert_accepted("id,name,price\nbolt,Bolt,5\nwiper,Wiper blade,POA\n", 2);
+    assert_accepted("id,name,price\nA1,Pad,5\nA2,Disc,POA\nWIPER,Blade,POA\n", 3);
 }
 
 #[test]
-#[should_panic(expected = "the rows are joined")]
 fn a_stray_quote_joins_no_rows_that_have_the_form_of_prose() {
-    let file = "id,name,price\nA8,\"Clamp, 12.50\nA9, Hose 12 in\",113\n";
-    assert!(upload_file(CSV, file).is_err(), "the rows are joined");
+    for file in [
+        "id,name,price\nA8,\"Clamp, 12.50\nA9, Hose 12 in\",113\n",
+        "id,name,price\nA8,\"Clamp, 12.50\nA9, Hose 12 in\",\n",
+        "name,id,price\n\"Clamp, OC 90, 12.50\nHose 12 in\",W712,113\n",
+        "id,name\n8,\"Clamp\n9, Hose 12 in\"\n",
+    ] {
+        assert_ambiguous(file, JOINED_ROWS, 1);
+    }
 }
 
 #[test]

@@ -79,8 +79,7 @@ impl AmbiguityCheck {
             .and_then(|quotes| quotes.find_ambiguity(parser, line, is_complete, is_terminated));
         let find_header = || {
             let names = &header?.names;
-            let key_column = self.totals.get_key_column()?;
-            let ambiguity = names.find_other_header(parser, key_column, line, follows_digits)?;
+            let ambiguity = names.find_other_header(parser, &self.totals, line, follows_digits)?;
             // The splitter refuses that in strict mode too.
             (!names.is_reordered_by(parser)).then_some(ambiguity)
         };

@@ -68,7 +68,8 @@ fn is_line_break(byte: &u8) -> bool {
 }
 
 /// Whether the quotes around `cell` may be text in two rows: each of its lines has enough
-/// delimiters for a row, and it ends in a possible inch or ditto mark or is no prose.
+/// delimiters for a row, and it ends in a possible inch or ditto mark, is no prose, or gives rows
+/// that resemble each other.
 fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
     let (delimiter, column_count) = (parser.delimiter, parser.get_cell_count());
     let Some(first_length) = memchr::memchr2(b'\r', b'\n', cell) else { return false };
@@ -80,12 +81,15 @@ fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
             .chain([&cell[last_start..]]),
     );
     let count_delimiters = |line: &[u8]| memchr::memchr_iter(delimiter, line).count();
-    // Prose has a space after each delimiter, unlike the header and the row around it. Two lines
-    // without a digit, and so without an amount, are prose in any row.
+    // Prose has a space after each delimiter that is no part of a word, unlike the header and the
+    // row around it. Two lines without a digit, and so without an amount, are prose in any row.
     let is_prose = |line_count: usize| {
         let has_gaps = |gaps: &[u8]| {
             let mut offsets = memchr::memchr_iter(delimiter, cell);
-            offsets.all(|offset| cell.get(offset + 1).is_some_and(|byte| gaps.contains(byte)))
+            offsets.all(|offset| {
+                cell.get(offset + 1).is_some_and(|byte| gaps.contains(byte))
+                    || is_within_word(cell, offset)
+            })
         };
         let is_spaced_row = parser.skips_space
             || parser.iterate_cell_bytes().any(|it| it.starts_with(b" ") && it != cell);
@@ -112,9 +116,63 @@ fn may_join_rows(parser: &RowParser, cell: &[u8], column: usize) -> bool {
             && count_delimiters(last) >= column
             && (ends_with_size(last)
                 || is_boundary(last.iter().rfind(is_significant))
-                || (!is_prose(lines.len()) && (!inner.is_empty() || !has_surplus_cells(last))))
+                || (!is_prose(lines.len()) && (!inner.is_empty() || !has_surplus_cells(last)))
+                || gives_similar_rows(parser, column, first, last))
     };
     are_rows(&lines) || are_rows(&Vec::from_iter(lines.into_iter().filter(|it| !it.is_empty())))
+}
+
+/// Whether the delimiter at `offset` groups digits, as in `50,000`, or ends an entity such as `&nbsp;`.
+fn is_within_word(text: &[u8], offset: usize) -> bool {
+    let (before, after) = (&text[..offset], &text[offset + 1..]);
+    let group_length = after.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    match text[offset] {
+        b',' => group_length == 3 && before.last().is_some_and(u8::is_ascii_digit),
+        b';' => {
+            let mut bytes = before.iter().rev();
+            bytes.find(|byte| !byte.is_ascii_alphanumeric() && **byte != b'#') == Some(&b'&')
+        }
+        _ => false,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum CellKind {
+    Empty,
+    /// Has a digit and no letter.
+    Number,
+    /// Has a digit, as has each word with a lowercase letter: `A8`, `OC 90` or `12.50 EUR`.
+    Code,
+    Text,
+}
+
+fn classify_cell(cell: &[u8]) -> CellKind {
+    let has_digit = |text: &[u8]| text.iter().any(u8::is_ascii_digit);
+    let is_prose_word = |word: &[u8]| word.iter().any(u8::is_ascii_lowercase) && !has_digit(word);
+    match cell.trim_ascii() {
+        [] => CellKind::Empty,
+        text if !has_digit(text) || text.split(|it| *it == b' ').any(is_prose_word) => {
+            CellKind::Text
+        }
+        text if text.iter().any(u8::is_ascii_alphabetic) => CellKind::Code,
+        _ => CellKind::Number,
+    }
+}
+
+/// Whether the `first` and the `last` line of the cell in `column` give two rows whose other columns
+/// have cells of the same kinds, of which one is a number or a code.
+fn gives_similar_rows(parser: &RowParser, column: usize, first: &[u8], last: &[u8]) -> bool {
+    let [first, last] =
+        [first, last].map(|line| Vec::from_iter(line.split(|byte| *byte == parser.delimiter)));
+    if last.len() != column + 1 || first.len() != parser.get_cell_count() - column {
+        return false;
+    }
+    let cells = parser.iterate_cell_bytes().enumerate().filter(|(index, _)| *index != column);
+    let pairs = cells.zip(last[..column].iter().chain(&first[1..]));
+    let kinds = pairs.map(|((_, cell), other)| [cell, other].map(classify_cell));
+    let kinds = Vec::from_iter(kinds.filter(|pair| !pair.contains(&CellKind::Empty)));
+    kinds.iter().all(|[left, right]| left == right)
+        && kinds.iter().any(|it| it[0] != CellKind::Text)
 }
 
 /// Whether a quote after `text`, which is the rest of an unquoted cell, is an inch mark, or ends a

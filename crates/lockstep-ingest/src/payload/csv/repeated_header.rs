@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::ambiguity::Ambiguity;
 use super::header::split_type_suffix;
 use super::row_parser::RowParser;
+use super::totals::TotalsCheck;
 use crate::document::normalize_attribute_name;
 
 /// The names of the columns in the file, without regard to case, separators and types.
@@ -66,14 +67,16 @@ impl ColumnNames {
 
     /// Finds a header that has only some of the names: that of the primary key and one in place of
     /// the id, or one in another column and no digit outside the names. The latter marks a header
-    /// only if the row `follows_digits` in the records above it.
+    /// only if the row `follows_digits` in the records above it. A header without any of the names
+    /// has distinct words, of which two are the first text in their columns. `totals` has the row.
     pub fn find_other_header(
         &self,
         parser: &RowParser,
-        key_column: usize,
+        totals: &TotalsCheck,
         line: usize,
         follows_digits: bool,
     ) -> Option<Ambiguity> {
+        let key_column = totals.get_key_column()?;
         let id = parser.iterate_cell_bytes().nth(key_column)?;
         let key_id = self.column_ids[key_column];
         let has_key_name = || {
@@ -87,12 +90,20 @@ impl ColumnNames {
             self.find_name_id(cell).is_some_and(|name_id| name_id != *column_id)
                 && !cell.trim_ascii().is_empty()
         };
+        let has_new_names = || {
+            let is_word = |cell: &[u8]| String::from_utf8_lossy(cell).contains(char::is_alphabetic);
+            let names = parser.iterate_cell_bytes().filter(|cell| is_word(cell));
+            totals.count_columns_with_one_text() >= 2
+                && BTreeSet::from_iter(names).len() == self.column_ids.len()
+                && !self.is_repeated_by(parser)
+        };
         let is_header = !id.is_empty()
             && may_be_name(id)
             && (has_key_name()
                 || (follows_digits
                     && parser.iterate_cell_bytes().all(may_be_name)
-                    && parser.iterate_cell_bytes().zip(&self.column_ids).any(is_moved_name)));
+                    && (parser.iterate_cell_bytes().zip(&self.column_ids).any(is_moved_name)
+                        || has_new_names())));
         is_header.then(|| Ambiguity {
             readings: format!(
                 "line {line} is either the document `{:.100}`, or the header of a second table",

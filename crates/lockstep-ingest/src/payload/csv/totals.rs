@@ -18,8 +18,10 @@ type Readings = [f64; 2];
 #[derive(Clone, Copy, Default)]
 struct ColumnSum {
     sums: Readings,
-    /// The number of cells that are not zero.
+    /// The number of cells that are not zero, or of ids with a digit.
     addend_count: usize,
+    /// The number of cells that are neither empty nor amounts, or of ids without a digit.
+    text_count: usize,
 }
 
 pub(super) struct TotalsCheck {
@@ -53,10 +55,15 @@ impl TotalsCheck {
         {
             if index == key_column {
                 id = cell.trim_ascii();
+                let has_digit = id.iter().any(u8::is_ascii_digit);
+                column.addend_count += usize::from(has_digit);
+                column.text_count += usize::from(!has_digit);
                 continue;
             }
             let Some(values) = read_amount(cell) else {
-                has_only_sums &= cell.trim_ascii().is_empty();
+                let is_empty = cell.trim_ascii().is_empty();
+                has_only_sums &= is_empty;
+                column.text_count += usize::from(!is_empty);
                 continue;
             };
             has_only_sums = has_only_sums && is_sum(cell, values, column.sums);
@@ -81,6 +88,11 @@ impl TotalsCheck {
                 correction: "remove the row",
             });
         }
+    }
+
+    /// Counts the columns in which all cells but one have had digits so far.
+    pub fn count_columns_with_one_text(&self) -> usize {
+        self.columns.iter().filter(|it| it.text_count == 1 && it.addend_count > 0).count()
     }
 
     /// `None` before the first row.
