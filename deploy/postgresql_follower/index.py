@@ -199,6 +199,20 @@ class Index:
                 f"a version above {version}. Stop that client, and delete the index {self.uid}"
             )
 
+    def replace_documents(self, body: bytes, version: int, fingerprint: str) -> None:
+        """A price row changes its list only in an update without an amount, which then comes first."""
+        try:
+            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
+        except RefusedError as error:
+            if error.code != "invalid_price_row":
+                raise
+            # Ids and lists compare by their text.
+            rows = json.loads(body, parse_int=str, parse_float=str)
+            moves = [{name: row.get(name) for name in (self.key_column, "list")} for row in rows]
+            moves_body = json.dumps(moves).encode()
+            self.run_task("PUT", "documents", moves_body, version, fingerprint, skipCreation="true")
+            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
+
     def write_documents(
         self, documents: list[tuple[str, bytes]], version: int, fingerprint: str
     ) -> list[str]:
@@ -207,7 +221,7 @@ class Index:
             return []
         body = b"[" + b",".join(document for _, document in documents) + b"]"
         try:
-            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
+            self.replace_documents(body, version, fingerprint)
             return []
         except RefusedError as error:
             if error.code not in ROW_ERROR_CODES:

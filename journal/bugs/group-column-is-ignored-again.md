@@ -7,10 +7,10 @@
 **Causes.** Names were compared without ASCII spaces only, and a spreadsheet's header can have a line break or a no-break space. The check
 for two factors that only an ignored column tells apart skipped every `PUT`, which can create rows too.
 
-**Fix.** All white space and dashes are ignored in that comparison. Only a `PUT` with `skipCreation` skips the check. Whether each row is
-stored would be more exact, but then a prepared task's outcome would depend on the tasks that pass it.
+**Fix.** All white space and dashes are ignored in that comparison. The payload alone decides which factor rows have such a rival. Such a row fails its task
+when it is resolved, unless it is a `PUT` of a stored factor, which keeps its conditions. That reads only the row's own id, so a prepared task is rebased like any other.
 
-**Tests.** `an_uploaded_row_that_cannot_apply_fails_its_task` and `an_update_that_may_create_rows_ignores_no_condition`.
+**Tests.** `an_uploaded_row_that_cannot_apply_fails_its_task`, `an_update_that_may_create_rows_ignores_no_condition` and `an_update_of_stored_factors_may_have_notes`.
 
-**Cost.** A `PUT` of stored factors with `list` and a column of notes, and without their groups, needs `skipCreation` or `csvMode=strict`.
-A later tester reported that as a regression, and the error now names `skipCreation`. It stays open: only a check of the merged rows would accept it.
+**Tried.** The first fix exempted only a `PUT` with `skipCreation`, on the wrong guess that a check of stored rows would make the outcome depend on the preparation.
+A later tester saw it refuse a `PUT` of stored factors with a column of notes, which 0.4.0 accepted.

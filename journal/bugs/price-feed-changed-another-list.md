@@ -13,3 +13,13 @@
 **Cost.** A filtered read looks up its index once more. The new condition is the last variant of the message between shards, so a 0.4.0 node fails only on a filter on `list` of a price index in its shard.
 
 **Rejected.** Refusing a list id that a filter cannot tell from a stored one would leave existing pairs unprotected. Forbidding every change of a row's list would refuse a feed of all lists that numbers its rows anew.
+
+## A plain upload did the same
+
+A tester replaced another list's rows with a `POST` that was no full feed, because only `lockstep import` checked that. Now no write with a `price` or a `factor` changes the list of a
+stored row, unless it is a full feed that covers both lists (`PriceChecks`). The import's own check is deleted. A `PUT` of only `id` and `list` cannot be the row of another
+contract, so it moves the row. The PostgreSQL follower sends that when a batch is refused. Exempting `skipCreation` was rejected, because `import --update` sets it for whole contracts.
+
+**Tests.** `an_upload_replaces_no_row_of_another_list`, and "a price row moves to another list" in `postgresql-cases.test.js`.
+
+**Cost.** A client that moved a row with one `POST` needs two writes. Between them, the row has its old amount in the new list.

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use lockstep_index::PriceListFormat;
 use lockstep_ingest::document::iterate_fields;
 use serde_json::Value;
 
@@ -87,13 +86,8 @@ struct ErasureCount {
 }
 
 /// Fails if the file may be meant as an update, as a price list is: if it would erase an attribute
-/// that it does not name, or at least half of the values. Reports any other erased values. Also
-/// fails if a price row would replace one of another list, which for a full feed the server decides.
-pub(super) async fn check_replacement(
-    index: &StoredIndex<'_>,
-    rows: &Rows,
-    is_full_feed: bool,
-) -> Result<()> {
+/// that it does not name, or at least half of the values. Reports any other erased values.
+pub(super) async fn check_replacement(index: &StoredIndex<'_>, rows: &Rows) -> Result<()> {
     // Top-level attributes and nested values are counted separately, so that neither a large object
     // nor a single one hides the rest.
     let mut counts: [ErasureCount; 2] = Default::default();
@@ -110,18 +104,6 @@ pub(super) async fn check_replacement(
                  the file's columns, or --replace to erase the others",
                 row.id
             );
-            if index.price_list_format.is_some()
-                && !is_full_feed
-                && let Some(list) = PriceListFormat::find_list_id(&row.document)
-                && let Some(stored_list) = PriceListFormat::find_list_id(stored.get())
-            {
-                ensure!(
-                    list == stored_list,
-                    "nothing was imported, because the row `{}` of the list `{list}` would replace a \
-                     row of the list `{stored_list}`. Prefix each id with its list, or pass --replace",
-                    row.id
-                );
-            }
             let incoming = list_value_paths(&row.document, &rows.primary_key)?;
             let stored = list_value_paths(stored.get(), &rows.primary_key)?;
             let names = BTreeSet::from_iter(stored.iter().map(|path| get_top_level_name(path)));

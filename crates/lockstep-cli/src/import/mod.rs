@@ -213,7 +213,7 @@ async fn read_checked_rows(
     let rows = columns::read_matched_rows(source, options, index).await?;
     report_rejects(options, &rows)?;
     if let Some(index) = index.filter(|_| !options.update && !options.replace) {
-        erasure::check_replacement(index, &rows, options.delete_missing).await?;
+        erasure::check_replacement(index, &rows).await?;
     }
     if let Some(index) = index.filter(|index| options.update && index.has_excluded_attributes) {
         erasure::check_partly_excluded_objects(index, &rows).await?;

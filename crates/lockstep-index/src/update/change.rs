@@ -17,7 +17,7 @@ use serde_json::Value;
 use super::indexes::create_primary_key_conflict;
 use super::key_case::{check_header_case, check_update_case};
 use super::keyed_payload::{IdList, KeyedPayload};
-use super::price_uploads::{FeedLists, check_upload, find_checked_format};
+use super::price_uploads::{PriceChecks, find_checked_format};
 use super::summary::{ChangeSummary, check_deleted_fraction, check_field_count};
 use crate::filter::Filter;
 use crate::migration::TaskRules;
@@ -40,7 +40,7 @@ pub(super) struct Upload {
     full_feed: Option<FullFeed>,
     /// The format against which the rows were read and checked.
     price_list_format: Option<PriceListFormat>,
-    pub feed_lists: Option<FeedLists>,
+    pub price_checks: Option<PriceChecks>,
 }
 
 pub(super) enum Rows {
@@ -93,9 +93,9 @@ impl DocumentChange {
                 });
                 let keyed =
                     KeyedPayload::new(documents, key, versions.attribute.as_deref(), partition)?;
-                let only_updates_rows = *method == WriteMethod::Update && *skip_creation;
-                price_list_format
-                    .map_or(Ok(()), |it| check_upload(&keyed, only_updates_rows, it))?;
+                let price_checks = price_list_format
+                    .map(|it| PriceChecks::new(&keyed, *method, full_feed.as_ref(), it))
+                    .transpose()?;
                 row_versions = keyed.versions;
                 let upload = Upload {
                     payload: keyed,
@@ -104,7 +104,7 @@ impl DocumentChange {
                     requested_primary_key: primary_key.clone(),
                     full_feed: full_feed.clone(),
                     price_list_format: price_list_format.cloned(),
-                    feed_lists: price_list_format.and_then(|_| FeedLists::new(full_feed.as_ref())),
+                    price_checks,
                 };
                 let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
                 (Rows::Documents(Box::new(upload)), filter.map(Value::from))

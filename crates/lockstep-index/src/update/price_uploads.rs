@@ -1,8 +1,9 @@
-//! The checks of an upload to a price index that read several of its rows, or its filter.
+//! The checks of an upload to a price index that read several of its rows, its filter, or the rows
+//! that it replaces.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use lockstep_types::{ApiError, DocumentFormat, ErrorCode, FullFeed};
+use lockstep_types::{ApiError, DocumentFormat, ErrorCode, FullFeed, WriteMethod};
 
 use super::keyed_payload::KeyedPayload;
 use crate::filter::parse_deletion_filter;
@@ -59,17 +60,13 @@ impl ChunkFindings {
     }
 }
 
-/// Fails if a row of `payload` would not apply as it is written. With `only_updates_rows`, each row
-/// keeps the conditions that it has.
-pub(super) fn check_upload(
-    payload: &KeyedPayload,
-    only_updates_rows: bool,
-    format: &PriceListFormat,
-) -> Result<(), ApiError> {
+/// Fails if a row of `payload` would not apply as it is written. Returns the positions of the
+/// factor rows whose ignored columns must be checked.
+fn check_upload(payload: &KeyedPayload, format: &PriceListFormat) -> Result<Vec<u32>, ApiError> {
     let source = payload.documents.format;
     // A restore keeps the rows that an earlier release has accepted.
     if source == DocumentFormat::StoredNdjson {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let chunks =
         payload.documents.visit_documents(|chunk: &mut ChunkFindings, position, json| {
@@ -81,11 +78,8 @@ pub(super) fn check_upload(
     {
         return Err(locate_row_error(payload, *position, cause));
     }
-    if only_updates_rows || !matches!(source, DocumentFormat::Csv { .. }) {
-        return Ok(());
-    }
-    let positions = chunks.iter().flat_map(|chunk| chunk.factor_positions.iter().copied());
-    check_ignored_columns(payload, positions, format)
+    let is_checked = matches!(source, DocumentFormat::Csv { .. });
+    Ok(chunks.into_iter().filter(|_| is_checked).flat_map(|it| it.factor_positions).collect())
 }
 
 fn locate_row_error(payload: &KeyedPayload, position: u32, cause: &str) -> ApiError {
@@ -94,57 +88,94 @@ fn locate_row_error(payload: &KeyedPayload, position: u32, cause: &str) -> ApiEr
     payload.documents.locate_error(position, create_row_error(id, cause))
 }
 
-/// Fails if only a column that `format` ignores tells two factors of a table apart. That column is
-/// a condition to its author, and the lower factor would apply to the parts of both rows.
-fn check_ignored_columns(
+/// Another row with the same conditions and another factor. The columns that tell the two apart are
+/// conditions to their author, and the lower factor would apply to the parts of both.
+struct RivalRow {
+    id: String,
+    ignored_names: BTreeSet<String>,
+}
+
+/// Returns the rivals of the rows at `factor_positions` that have one, by id.
+fn find_rival_rows(
     payload: &KeyedPayload,
-    factor_positions: impl Iterator<Item = u32>,
+    factor_positions: &[u32],
     format: &PriceListFormat,
-) -> Result<(), ApiError> {
+) -> HashMap<String, RivalRow> {
     let [converter, other_converter] = &mut [(); 2].map(|()| RecordConverter::default());
-    let mut first_rows = HashMap::new();
-    for position in factor_positions {
-        let json = payload.read_document(position, converter);
-        let Ok(PriceRow { list, rule: PriceRule::Factor { factor, group_values } }) =
-            PriceRow::parse(json, format)
-        else {
-            continue;
-        };
-        let key = (list.to_owned(), group_values.map(|value| value.map(str::to_owned)));
-        let (first_position, first_factor) = *first_rows.entry(key).or_insert((position, factor));
-        if first_factor == factor {
-            continue;
-        }
-        let other = payload.read_document(first_position, other_converter);
-        let columns = iterate_fields(json).zip(iterate_fields(other));
-        let names = columns.filter(|(own, other)| own.value != other.value).map(|it| it.0.name());
-        let names = BTreeSet::from_iter(
-            names.filter(|name| !format.reads_field(name) && *name != payload.primary_key),
-        );
-        if !names.is_empty() && payload.get_id(other) != payload.get_id(json) {
-            let cause = format!(
-                "only {names:?} tell it from the row `{}`, which has another `factor`, so the lower \
-                 one would apply to the parts of both (add the column to `groupAttributes` or give \
-                 it the name of one; pass `skipCreation=true` if a `PUT` only changes stored rows, \
-                 or `csvMode=strict` to ignore the column)",
-                payload.get_id(other)
-            );
-            return Err(locate_row_error(payload, position, &cause));
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for &position in factor_positions {
+        if let Ok(PriceRow { list, rule: PriceRule::Factor { factor, group_values } }) =
+            PriceRow::parse(payload.read_document(position, converter), format)
+        {
+            let key = (list.to_owned(), group_values.map(|value| value.map(str::to_owned)));
+            groups.entry(key).or_default().push((position, factor));
         }
     }
-    Ok(())
+    let mut pairs = Vec::new();
+    for rows in groups.values() {
+        let first = rows[0];
+        let Some(&second) = rows.iter().find(|row| row.1 != first.1) else { continue };
+        pairs.extend(
+            rows.iter().map(|row| (row.0, if row.1 == first.1 { second } else { first }.0)),
+        );
+    }
+    // Of the rows with one id, the last one names the rival on every replica.
+    pairs.sort_unstable();
+    let find_rival = |(position, other_position)| {
+        let json = payload.read_document(position, converter);
+        let other = payload.read_document(other_position, other_converter);
+        let columns = iterate_fields(json).zip(iterate_fields(other));
+        let names = columns.filter(|(own, other)| own.value != other.value).map(|it| it.0.name());
+        let names = names.filter(|name| !format.reads_field(name) && *name != payload.primary_key);
+        let rival = RivalRow {
+            id: payload.get_id(other).to_owned(),
+            ignored_names: names.map(String::from).collect(),
+        };
+        let id = payload.get_id(json);
+        (!rival.ignored_names.is_empty() && rival.id != id).then(|| (id.to_owned(), rival))
+    };
+    pairs.into_iter().filter_map(find_rival).collect()
 }
 
-/// The lists that a full feed with a filter may change.
-pub(super) struct FeedLists {
-    /// `None` if the filter names no lists. Each row then stays in the list that it has.
-    ids: Option<HashSet<String>>,
+fn has_field(json: &str, names: &[&str]) -> bool {
+    iterate_fields(json).any(|field| names.contains(&field.key) && field.value != "null")
 }
 
-impl FeedLists {
-    pub fn new(feed: Option<&FullFeed>) -> Option<Self> {
-        let filter = parse_deletion_filter(&feed?.filter.as_deref()?.into()).ok()?;
-        Some(Self { ids: filter.find_required_list_ids().map(HashSet::from_iter) })
+/// The lists whose rows an upload may write and replace.
+enum ListScope {
+    /// Of a full feed without a filter.
+    All,
+    /// Of a full feed whose filter names these.
+    Named(HashSet<String>),
+    /// Each row stays in the list that it has.
+    Unchanged,
+}
+
+/// The checks of an upload that depend on the stored rows.
+pub(super) struct PriceChecks {
+    scope: ListScope,
+    method: WriteMethod,
+    rivals: HashMap<String, RivalRow>,
+}
+
+impl PriceChecks {
+    /// Makes the checks that read only `payload`.
+    pub fn new(
+        payload: &KeyedPayload,
+        method: WriteMethod,
+        feed: Option<&FullFeed>,
+        format: &PriceListFormat,
+    ) -> Result<Self, ApiError> {
+        let rivals = find_rival_rows(payload, &check_upload(payload, format)?, format);
+        let scope = match feed.map(|feed| feed.filter.as_deref()) {
+            None => ListScope::Unchanged,
+            Some(None) => ListScope::All,
+            Some(Some(filter)) => parse_deletion_filter(&filter.into())
+                .ok()
+                .and_then(|filter| filter.find_required_list_ids().map(HashSet::from_iter))
+                .map_or(ListScope::Unchanged, ListScope::Named),
+        };
+        Ok(Self { scope, method, rivals })
     }
 
     /// Checks the valid row that `decision` leaves in place of the row `stored`, if there is one.
@@ -154,23 +185,39 @@ impl FeedLists {
         decision: Decision,
         (row_document, result): (&str, &WriteResult),
     ) -> Result<(), ApiError> {
+        // An update of a stored factor keeps the conditions that the row has.
+        if let Some(RivalRow { id: rival_id, ignored_names }) = self.rivals.get(id)
+            && (self.method == WriteMethod::Replace
+                || !stored.is_some_and(|json| has_field(json, &["factor"])))
+        {
+            let cause = format!(
+                "only {ignored_names:?} tell it from the row `{rival_id}`, which has another \
+                 `factor`, so the lower one would apply to the parts of both (add the column to \
+                 `groupAttributes` or give it the name of one, or pass `csvMode=strict` to ignore it)"
+            );
+            return Err(create_row_error(id, &cause));
+        }
         if !matches!(decision, Decision::Patch | Decision::Rewrite) {
             return Ok(());
         }
         let written = if result.is_verbatim { row_document } else { &result.document };
         let list = PriceListFormat::find_list_id(written).unwrap_or_default();
-        let is_named = |list: &str| self.ids.as_ref().map(|ids| ids.contains(list));
-        let message = match stored.and_then(PriceListFormat::find_list_id) {
-            _ if is_named(&list) == Some(false) => format!(
+        let may_replace = |stored_list: &str| match &self.scope {
+            ListScope::All => true,
+            ListScope::Named(ids) => ids.contains(stored_list),
+            // Without an amount, the write is no row of another contract.
+            ListScope::Unchanged => !has_field(row_document, &PriceListFormat::AMOUNT_ATTRIBUTES),
+        };
+        let message = match (&self.scope, stored.and_then(PriceListFormat::find_list_id)) {
+            (ListScope::Named(ids), _) if !ids.contains(&*list) => format!(
                 "The price row `{id}` has the list `{list}`, which the `filter` of the feed does not \
                  name. List ids compare exactly."
             ),
-            Some(stored_list) if stored_list != list && is_named(&stored_list) != Some(true) => {
-                format!(
-                    "The price row `{id}` of the list `{list}` would replace a row of the list \
-                     `{stored_list}`. All lists share their ids, so prefix each id with its list."
-                )
-            }
+            (_, Some(stored_list)) if stored_list != list && !may_replace(&stored_list) => format!(
+                "The price row `{id}` of the list `{list}` would replace a row of the list \
+                 `{stored_list}`. All lists share their ids, so prefix each id with its list. To \
+                 move the row, first `PUT` only its id and `list`."
+            ),
             _ => return Ok(()),
         };
         Err(ApiError::new(ErrorCode::InvalidPriceRow, message))

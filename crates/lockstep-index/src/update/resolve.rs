@@ -286,8 +286,8 @@ impl<'a> Resolver<'a> {
         decision
             .and_then(|decision| check_written_row(self.index, id, decision, (document, result)))
             .and_then(|decision| {
-                let Some(lists) = &upload.feed_lists else { return Ok(decision) };
-                lists.check_row((id, stored.map(|it| it.json)), decision, (document, result))?;
+                let Some(checks) = &upload.price_checks else { return Ok(decision) };
+                checks.check_row((id, stored.map(|it| it.json)), decision, (document, result))?;
                 Ok(decision)
             })
             .map_err(|error| ResolveError::Rejected(Some(row), error))

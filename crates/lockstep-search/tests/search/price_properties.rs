@@ -145,7 +145,9 @@ impl Scenario {
             let list = self.generator.random.choose_item(&LISTS);
             self.generator.generate_row(id, list)
         };
-        let rows = ids.into_iter().map(generate_row).collect();
+        let rows = Vec::from_iter(ids.into_iter().map(generate_row));
+        let moves = rows.iter().map(|row| json!({"id": row["id"], "list": row["list"]})).collect();
+        self.write_documents(PRICE_INDEX_UID, WriteMethod::Update, moves);
         self.write_documents(PRICE_INDEX_UID, WriteMethod::Replace, rows);
     }
 

@@ -298,19 +298,59 @@ async fn an_uploaded_row_that_cannot_apply_fails_its_task() -> Result<()> {
     Ok(())
 }
 
+/// Returns the error of a `PUT` of `csv`.
+async fn update_with_csv(shop: &Shop, query: &str, csv: &str) -> Result<Value> {
+    let path = format!("/indexes/prices/documents?{query}");
+    let request = shop.client.build_request(Method::PUT, &path).header("Content-Type", "text/csv");
+    let response = lockstep_verify::Response::receive(request.body(csv.to_owned())).await?;
+    let task_uid = response.into_success()?["taskUid"].as_u64().unwrap();
+    Ok(shop.client.wait_for_task(task_uid).await?["error"].take())
+}
+
 #[tokio::test]
 async fn an_update_that_may_create_rows_ignores_no_condition() -> Result<()> {
     let shop = start_shop().await?;
     let csv = "id,list,kind,factor\n6,a,wipers,0.4\n7,a,engines,0.9\n";
-    for (query, expected) in [("", json!("invalid_price_row")), ("?skipCreation=true", Value::Null)]
+    for (query, expected) in [("", json!("invalid_price_row")), ("skipCreation=true", Value::Null)]
     {
-        let path = format!("/indexes/prices/documents{query}");
-        let request =
-            shop.client.build_request(Method::PUT, &path).header("Content-Type", "text/csv");
-        let task = lockstep_verify::Response::receive(request.body(csv)).await?.into_success()?;
-        let task = shop.client.wait_for_task(task["taskUid"].as_u64().unwrap()).await?;
-        assert_eq!(task["error"]["code"], expected);
+        assert_eq!(update_with_csv(&shop, query, csv).await?["code"], expected);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_update_of_stored_factors_may_have_notes() -> Result<()> {
+    let shop = start_shop().await?;
+    let stored = "id,list,discountGroup,factor\n6,a,wipers,0.5\n7,a,engines,0.8\n";
+    assert_eq!(upload_csv(&shop, "", stored).await?, Value::Null);
+    let csv = "id,list,note,factor\n6,a,spring,0.4\n7,a,agreed,0.9\n";
+    assert_eq!(upload_csv(&shop, "", csv).await?["code"], "invalid_price_row");
+    for factor in [0.4, 0.9] {
+        let error = update_with_csv(&shop, "", &format!("{csv}8,a,filters,{factor}\n")).await?;
+        assert!(error["message"].as_str().unwrap().contains("row `8` is invalid"), "{error}");
+    }
+    assert_eq!(update_with_csv(&shop, "", csv).await?, Value::Null);
+    assert_eq!(shop.list_values("prices", "factor").await?, json!([0.4, 0.9]));
+    assert_eq!(shop.list_values("prices", "discountGroup").await?, json!(["wipers", "engines"]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_replaces_no_row_of_another_list() -> Result<()> {
+    let (shop, csv) = (start_shop().await?, "id,list,factor\n1,south,0.7\n");
+    assert_eq!(upload_csv(&shop, "", "id,list,factor\n1,north,0.5\n").await?, Value::Null);
+    for query in ["", "skipCreation=true"] {
+        for error in
+            [upload_csv(&shop, query, csv).await?, update_with_csv(&shop, query, csv).await?]
+        {
+            let message = error["message"].as_str().unwrap_or_default();
+            assert!(message.contains("a row of the list `north`"), "{error}");
+        }
+    }
+    assert_eq!(shop.list_values("prices", "list").await?, json!(["north"]));
+    assert_eq!(update_with_csv(&shop, "", "id,list\n1,south\n").await?, Value::Null);
+    assert_eq!(upload_csv(&shop, "", csv).await?, Value::Null);
+    assert_eq!(shop.list_values("prices", "factor").await?, json!([0.7]));
     Ok(())
 }
 

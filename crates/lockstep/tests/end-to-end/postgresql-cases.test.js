@@ -301,6 +301,21 @@ test("a row that a price index refuses blocks no other", async (context) => {
   await fixture.checkEqualCopy("(SELECT * FROM parts WHERE id = 1)");
 });
 
+test("a price row moves to another list", async (context) => {
+  await cluster.runTask("PATCH", "/indexes/parts/settings", {
+    priceListFormat: { attribute: "price" },
+  });
+  const fixture = await Fixture.createLoaded(
+    context,
+    `CREATE TABLE parts (id int PRIMARY KEY, list text, "documentId" text, price int); ${MANUAL_SQL}
+    INSERT INTO parts VALUES (1, 'north', 'P1', 10), (2, 'south', 'P2', 20)`,
+  );
+  await fixture.runSql(
+    "UPDATE parts SET list = 'west', price = 11; INSERT INTO parts VALUES (3, 'west', 'P3', 30)",
+  );
+  await fixture.checkEqualCopy("parts");
+});
+
 // The byte 0x81 has no UTF-8 form in either encoding.
 for (const [encoding, umlaut] of [
   ["SQL_ASCII", "\\303\\274"],
