@@ -25,4 +25,13 @@ is doubted only if it and all rows down to another header are such a title. The 
 
 **Cost.** `Supplier;Northern` has the form of a record, and is refused unless the import only updates. An import with a title makes one more read.
 
-**Limit.** A new part whose id is the only one like `Wiper blade` has the form of `Valid from;2027-02-01`. Above the header, it is skipped and printed.
+## A new part was still skipped
+
+`Wiper blade;;5` above the header has a label for its id, and is not stored yet. The import skipped and printed it, where 0.4.0 refused the file. A row with an id now has two readings if
+each of its other values is of a kind (date, number or text) that the records have in that column. `Valid from;2027-02-01` above a column of names is still a title. The test is
+`a_new_record_whose_id_has_the_form_of_a_label_is_no_title`. `no_record_is_skipped_as_a_title` has two other rows for the check of stored ids, because this rule refuses its earlier ones first.
+
+**Cost.** `Prepared for;Northern Garage` above a column of names is refused, unless the label ends in a colon or the import only updates.
+
+**Limit.** A new part such as `Wiper blade` alone in its row is skipped and printed. It differs from the title `Northern Parts` only in the meaning of its words, so a reader that
+refuses it refuses every title. The same holds for `Wiper blade;;POA` and `Northern Parts;;Leeds` above a column that has only numbers.

@@ -196,8 +196,14 @@ fn has_mask_decimals(text: &str) -> bool {
 fn read_sample(workbook: &mut Workbook, name: &str) -> Result<Vec<SampleRow>> {
     let (mut reader, mut rows) = (workbook.worksheet_cells_reader(name)?, Vec::<SampleRow>::new());
     while let Some(cell) = reader.next_cell()?.filter(|_| rows.len() <= SAMPLE_ROW_COUNT) {
-        let ((row, column), text) =
-            (cell.get_position(), Data::from(cell.get_value().clone()).to_string());
+        let (row, column) = cell.get_position();
+        let text = match Data::from(cell.get_value().clone()) {
+            Data::DateTime(time) if time.is_datetime() => {
+                let (year, month, day, ..) = time.to_ymd_hms_milli();
+                format!("{year}-{month:02}-{day:02}")
+            }
+            value => value.to_string(),
+        };
         let (number, column) = (row as usize + 1, column as usize);
         if text.trim().is_empty() || column >= MAX_SHEET_COLUMN_COUNT {
             continue;

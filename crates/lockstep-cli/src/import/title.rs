@@ -1,14 +1,15 @@
 //! Finds the header of a table below a title.
 //!
 //! The header is the first row that names the primary key. A row of a title has one value or begins
-//! with a label, and has no id of a stored document. The file is refused if another row precedes
-//! the header, or if the key is inferred and a row below it may be the header instead.
+//! with a label, has no id of a stored document, and does not resemble the records. The file is
+//! refused if another row precedes the header, or if the key is inferred and a row below it may be
+//! the header instead.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use lockstep_ingest::document::{
-    infer_primary_key, is_valid_document_id, normalize_attribute_name,
+    infer_primary_key, is_valid_document_id, normalize_attribute_name, parse_number_spelling,
 };
 use lockstep_ingest::payload::{CharsetDecoder, split_type_suffix};
 
@@ -115,6 +116,47 @@ fn find_possible_record<'a>(
     })
 }
 
+#[derive(PartialEq)]
+enum ValueKind {
+    Date,
+    Number,
+    Text,
+}
+
+fn classify_value(text: &str) -> Option<ValueKind> {
+    let parts = Vec::from_iter(text.split(['-', '/', '.']));
+    if parts.len() == 3 && parts.iter().all(|part| part.parse::<u16>().is_ok() && part.len() != 3) {
+        Some(ValueKind::Date)
+    } else if parse_number_spelling(text).is_some() {
+        Some(ValueKind::Number)
+    } else {
+        (!text.is_empty()).then_some(ValueKind::Text)
+    }
+}
+
+/// Whether `row` has an id in `key_column` and other values, each of a kind that `records` have in
+/// its column of `header`. `Customer ID` and `Date:` name a value, and are no ids.
+fn resembles_records(
+    row: &SampleRow,
+    header: &SampleRow,
+    records: &[SampleRow],
+    key_column: usize,
+) -> bool {
+    let fits_column = |column: usize| {
+        let Some(kind) = classify_value(row.get_cell(column)) else { return true };
+        let mut kinds =
+            records.iter().filter_map(|record| classify_value(record.get_cell(column))).peekable();
+        !header.get_cell(column).is_empty()
+            && (kinds.peek().is_none() || kinds.any(|it| it == kind))
+    };
+    let id = row.get_cell(key_column);
+    is_valid_document_id(id)
+        && !id.ends_with(':')
+        && !id.ends_with(" ID")
+        && row.iterate_values().nth(1).is_some()
+        && (0..row.cells.len()).filter(|column| *column != key_column).all(fits_column)
+}
+
 /// Returns the index of the first row that names the key, and the key's column. A row of one cell, such as `Prices by
 /// part ID`, counts only if no other does.
 fn find_header(rows: &[SampleRow], key: &KeyColumn) -> Option<(usize, usize)> {
@@ -133,7 +175,11 @@ pub(super) fn find_title<'a>(
     if key.primary_key.is_none() {
         check_inferred_header(rows, index, column, key, unit)?;
     }
-    if let Some(row) = find_possible_record(rows, index, column, key) {
+    let is_new_record = |row: &&SampleRow| {
+        !key.skips_creation && resembles_records(row, &rows[index], &rows[index + 1..], column)
+    };
+    let record = find_possible_record(rows, index, column, key);
+    if let Some(row) = record.or_else(|| rows[..index].iter().find(is_new_record)) {
         bail!(
             "nothing was imported, because {unit} {} is either a title above the header in {unit} \
              {}, or a record (remove it, or move the header above it)",

@@ -1,7 +1,7 @@
 //! `lockstep import` reads the table below a title.
 
 use anyhow::Result;
-use rust_xlsxwriter::{Format, Formula, Workbook};
+use rust_xlsxwriter::{ExcelDateTime, Format, Formula, Workbook};
 use serde_json::json;
 
 use crate::import::Shop;
@@ -67,7 +67,7 @@ async fn no_record_is_skipped_as_a_title() -> Result<()> {
             shop.assert_refused(&format!("{rows}\n{TABLE}"), flags, cause).await?;
         }
     }
-    for rows in ["Wiper blade;;5", "Wiper blade", "Front left;Wiper blade"] {
+    for rows in ["Wiper blade;;POA", "Wiper blade", "Front left;;Wiper blade"] {
         for flags in ["--index parts --delete-missing", "--index parts --update"] {
             let cause = "the record of the document `Wiper blade`";
             shop.assert_refused(&format!("{rows}\n{TABLE}"), flags, cause).await?;
@@ -78,10 +78,17 @@ async fn no_record_is_skipped_as_a_title() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the record is skipped")]
-async fn a_new_record_whose_id_has_the_form_of_a_label_is_no_title() {
-    let (shop, file) = (Shop::start().await.unwrap(), format!("Wiper blade;;5\n{TABLE}"));
-    assert!(shop.import("a.csv", file, "--index new").await.is_err(), "the record is skipped");
+async fn a_new_record_whose_id_has_the_form_of_a_label_is_no_title() -> Result<()> {
+    let shop = Shop::start().await?;
+    for row in ["Wiper blade;;5", "Wiper blade;Turbo;", "Brake fluid;DOT 4;7,90 €"] {
+        let file = format!("Northern Parts\n{row}\n{TABLE}");
+        shop.assert_refused(&file, "--index new", "line 2 is either a title").await?;
+    }
+    for row in ["Valid from;01.02.2027", "Customer number;4711", "Northern Parts;;;Leeds"] {
+        shop.import("a.csv", format!("{row}\n{TABLE}"), "--index new").await?;
+        assert_eq!(shop.list_values("new", "ID").await?, json!(["A1", "A2"]));
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -107,6 +114,9 @@ async fn the_title_of_a_sheet_is_skipped_with_its_formulas_and_merged_cells() ->
     let sheet = workbook.add_worksheet();
     sheet.merge_range(0, 0, 0, 3, "Northern Parts", &Format::new())?;
     sheet.write(1, 0, "Valid from")?.write(1, 4, Formula::new("TODAY()"))?;
+    let (date, format) =
+        (ExcelDateTime::from_ymd(2027, 2, 1)?, Format::new().set_num_format("d.m.yy"));
+    sheet.write(2, 1, "Printed on")?.write_with_format(2, 2, date, &format)?;
     sheet.write_row(3, 1, ["Article", "price"])?.write_column(4, 1, ["A1", "A2"])?;
     sheet.write_column(4, 2, [34.9, 8.25])?;
     let flags = "--index new --map Article=id";
