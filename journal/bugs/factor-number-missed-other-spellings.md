@@ -9,3 +9,6 @@
 **Test.** The model of `price_properties` had the same mistake. It now has the filter's rule.
 
 **Cost.** One more hash lookup for a group value that is a numeric string.
+
+**The first fix had no gate.** During a rolling upgrade, the replicas of the two releases gave different prices at the same task. The match now begins with the first batch of
+cluster version 5 (`TaskRules::matches_group_quantities`), which `a_numeric_group_matches_other_spellings_from_cluster_version_5` tests.

@@ -81,6 +81,12 @@ impl TaskRules {
         self.engine_version >= 5
     }
 
+    /// After the batch, a factor row whose group is the JSON number `12.1` also matches `"12.10"`.
+    /// Searches follow this, so that the replicas of both releases give the same prices.
+    pub fn matches_group_quantities(self) -> bool {
+        self.engine_version >= 5
+    }
+
     /// An equality on `list` in a price index compares the written ids.
     pub fn compares_list_ids_exactly(self) -> bool {
         self.engine_version >= 5

@@ -8,6 +8,7 @@ use croaring::Bitmap;
 use super::FactorTable;
 use crate::cache::SectionCache;
 use crate::columns::CacheKey;
+use crate::migration::TaskRules;
 use crate::segment::LiveSet;
 use crate::segment::prices::{ListKey, ListRows, NetEntry, PriceRow, PriceRule, PriceSection};
 use crate::storage::raise_corruption;
@@ -78,6 +79,7 @@ impl Contract {
         price_index: &Arc<IndexView>,
         format: &PriceListFormat,
         lists: &[String],
+        rules: TaskRules,
     ) -> Self {
         let (mut parts, mut hashes) = (Vec::new(), vec![0_u64; lists.len()]);
         for ((list_position, list), hash) in (0..).zip(lists).zip(&mut hashes) {
@@ -88,7 +90,7 @@ impl Contract {
                 parts.push((list_position, segment_index, segment, rows));
             }
         }
-        let key = CacheKey::new((format, hashes));
+        let key = CacheKey::new((format, hashes, rules.matches_group_quantities()));
         let factors = FACTOR_TABLES.get_or_compute(u32::MAX, key, || {
             let documents = parts.iter().flat_map(|(list_position, _, segment, rows)| {
                 let ordinals = rows.iterate_factors().map(|entry| entry.ordinal);
@@ -98,7 +100,7 @@ impl Contract {
                     (*list_position, json)
                 })
             });
-            let table = FactorTable::new(key, format, documents);
+            let table = FactorTable::new(key, format, rules, documents);
             let byte_count = table.count_bytes();
             (Arc::new(table), byte_count)
         });

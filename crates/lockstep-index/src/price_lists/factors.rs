@@ -10,6 +10,7 @@ use super::arithmetic::multiply_price;
 use crate::PriceListFormat;
 use crate::columns::{CacheKey, ColumnValue, Number, ValueKey, is_quantity};
 use crate::filter::Literal;
+use crate::migration::TaskRules;
 use crate::segment::prices::{PriceRow, PriceRule, read_scalar_text};
 
 /// The position of a row in a [`FactorTable`]. The first row that matches a document wins, and the
@@ -61,12 +62,13 @@ impl FactorTable {
     pub(super) fn new(
         key: CacheKey,
         format: &PriceListFormat,
+        rules: TaskRules,
         documents: impl Iterator<Item = (u8, String)>,
     ) -> Self {
         let (mut ids, mut ids_by_value) = (HashMap::default(), HashMap::<_, ValueIds>::default());
         let mut ids_by_quantity = HashMap::<_, ValueIds>::default();
         let mut find_id = |attribute: usize, json: &str| {
-            let is_quoted = json.starts_with('"');
+            let is_quoted = json.starts_with('"') || !rules.matches_group_quantities();
             let literal = Literal::new(&read_scalar_text(json).unwrap_or_default(), is_quoted);
             let next_id = ids.len() as u32;
             *ids.entry((attribute, literal.text.clone(), is_quoted)).or_insert_with(|| {

@@ -6,6 +6,7 @@ use lockstep_types::{ApiError, ErrorCode};
 
 use super::Contract;
 use crate::columns::{PricedField, SegmentPrices};
+use crate::migration::TaskRules;
 use crate::{FilterableFeatures, IndexView, SegmentView, Version, apply_patch};
 
 fn create_error(message: String) -> ApiError {
@@ -49,7 +50,8 @@ impl IndexView {
             );
             return Err(ApiError::new(ErrorCode::FeatureNotSupported, message));
         }
-        let contract = Arc::new(Contract::new(price_index, format, lists));
+        let rules = TaskRules { engine_version: version.engine_version };
+        let contract = Arc::new(Contract::new(price_index, format, lists, rules));
         let has_column = self.settings().has_column(&format.attribute);
         let mut view =
             Self { priced_attribute: Some(format.attribute.as_str().into()), ..self.clone() };

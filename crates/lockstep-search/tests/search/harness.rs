@@ -34,6 +34,8 @@ pub struct TestEngine {
     pub engine: Engine,
     /// They get the same tasks as `engine`.
     pub clusters: Vec<Mutex<LocalShards>>,
+    /// That of the next batches.
+    pub engine_version: u32,
     _temporary_directory: TempDir,
 }
 
@@ -54,7 +56,12 @@ impl TestEngine {
             Engine::open(directory.unwrap_or(&temporary_directory.path().join("node")), options)
                 .unwrap();
         engine.load_committed_state().unwrap();
-        Self { engine, clusters, _temporary_directory: temporary_directory }
+        Self {
+            engine,
+            clusters,
+            engine_version: ENGINE_VERSION,
+            _temporary_directory: temporary_directory,
+        }
     }
 
     pub fn get_version(&self) -> Arc<Version> {
@@ -71,7 +78,7 @@ impl TestEngine {
         };
         let task =
             TaskInput { uid, enqueued_at: uid, operation: Some(operation), payload: Some(payload) };
-        let batch = BatchInput { uid, engine_version: ENGINE_VERSION, tasks: vec![task] };
+        let batch = BatchInput { uid, engine_version: self.engine_version, tasks: vec![task] };
         assert_eq!(self.engine.apply_batch(&batch).unwrap().outcomes[0].error, None);
         for cluster in &self.clusters {
             let decision = cluster.lock().unwrap().apply_batch(&batch).unwrap();
