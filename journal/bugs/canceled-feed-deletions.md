@@ -21,8 +21,34 @@
 
 **Cost.** A feed's deletion stores the fields that are newer than the document's oldest, and a skipped write stores its row, up to 16 KiB for each id. Unchanged rows do no more work.
 
-**Open.** The oldest fields are not kept, so a `POST` that is newer than the feed's row, and arrived before the truncated feed, is reverted (`a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted`). A row that undoes a deletion by filter does not restore the updates that it removed. Floors that earlier releases set are not marked, so a part that one of their feeds deleted returns only with a newer row, or with the `version` parameter.
+**Limit.** A row that undoes a deletion by filter does not restore the updates that it removed. A row that is older than a deletion of its part restores no write that followed that deletion.
 
-**Open.** An independent model tester of upgrades found that a part which a feed of 0.4.0 deleted does not return with its unchanged row. That floor does not
-say whether a feed or a deletion set it, so canceling it could restore a recalled part. Comparing it with the recorded versions of feeds was proposed, and not tried.
-`a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted` is expected to fail.
+## A newer `POST` was reverted
+
+The oldest fields of a deleted document were not kept, on the guess that the next feed brings them again. They can be those of a `POST` or `PUT` that is newer than the feed's row.
+
+**Fix.** A feed whose rows have several versions keeps the whole document that it deletes. After a feed with one version, the next row is newer than all that it deleted, so that
+keeps only the updates, as before. The model discards fewer rows, and all its seeds pass.
+
+**Rejected.** Marking the documents that no feed wrote needs a stamp on every uploaded document. Keeping only the version leaves the part deleted until its row changes.
+
+**Tests.** `a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted`, and a replacement among the writes of `a_complete_feed_undoes_truncated_feeds_in_every_order`.
+
+**Cost.** The floor table has the JSON of each part that such a feed has deleted, up to 16 KiB, until a deletion by id replaces it. The task holds that JSON in memory, also if
+`maxDeletedFraction` then fails it. A larger document stays deleted until its row is at least as new. Neither cost was measured.
+
+## A part that a feed of 0.4.0 deleted did not return
+
+**Found by** an independent model tester of upgrades. That floor has no `Omission`, so it counted as a deletion's, and outdated the unchanged row.
+
+**Fix.** An index's first task of cluster version 5 summarizes its recorded selections in `EarlierFeeds`, and later floors have no expiry day, which tells them from the earlier ones.
+An earlier floor counts as a feed's if a feed may have set it: one with a condition up to the newest filtered feed, unless a deletion by filter has its version, and one without a condition
+up to the newest unfiltered feed.
+
+**Rejected.** Comparing with the current records of feeds would cancel a deletion as soon as a later feed has passed it, and would make a prepared task depend on the feeds that pass it.
+
+**Limit.** 0.4.0 recorded only the newest unfiltered feed. A deletion by id at version 3 and then a feed at 4 leave the same floor and record as feeds at 3 and 4, so no rule can tell them apart.
+Such a part returns with a feed that has its row, as it did in 0.4.0.
+
+**Tests.** `a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted`, `a_feed_restores_no_part_that_was_deleted_around_the_upgrade` and
+`a_filtered_feed_restores_no_part_that_a_deletion_of_cluster_version_4_has_removed`.

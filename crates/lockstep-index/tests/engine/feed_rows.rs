@@ -65,15 +65,59 @@ fn a_row_takes_the_newest_version_in_cluster_version_4() {
 }
 
 #[test]
-#[should_panic(expected = "the part stays deleted")]
 fn a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted() {
-    let (mut engine, kind): (_, FeedKind) = (create_engine(), (Task::replace_documents, None));
-    engine.engine_version = 4;
-    let first = create_feed(kind, &[("a", 10, 1), ("b", 50, 2)]);
-    apply_tasks(&engine, [first, create_feed(kind, &[("b", 50, 3)])]);
-    engine.engine_version = ENGINE_VERSION;
-    apply_tasks(&engine, [create_feed(kind, &[("a", 10, 1), ("b", 50, 4)])]);
-    assert_eq!(read_prices(&engine)["a"], 10, "the part stays deleted");
+    for (kind, is_prepared) in iproduct!(list_feed_kinds(), [false, true]) {
+        let mut engine = create_engine();
+        engine.engine_version = 4;
+        let first = create_feed(kind, &[("a", 10, 1), ("b", 50, 2), ("c", 30, 1)]);
+        let truncated = [3, 4].map(|version| create_feed(kind, &[("b", 50, version)]));
+        apply_tasks(&engine, [first].into_iter().chain(truncated));
+        engine.engine_version = ENGINE_VERSION;
+        let feed = create_feed(kind, &[("a", 10, 1), ("b", 50, 5)]);
+        if is_prepared {
+            engine.prepare_task(&feed);
+        }
+        assert_eq!(apply_tasks(&engine, [feed]), 0);
+        assert_eq!(read_prices(&engine), json!({ "a": 10, "b": 50 }), "{kind:?}");
+        apply_tasks(&engine, [create_feed(kind, &[("b", 50, 6), ("c", 30, 1)])]);
+        assert_eq!(read_prices(&engine), json!({ "b": 50, "c": 30 }), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_feed_restores_no_part_that_was_deleted_around_the_upgrade() {
+    for kind in list_feed_kinds() {
+        let mut engine = create_engine();
+        let delete_id = |id, version| Task::delete_documents(json!([id])).with_version(version);
+        engine.engine_version = 4;
+        let first = create_feed(kind, &[("a", 1, 1), ("b", 2, 2), ("c", 3, 1), ("d", 4, 1)]);
+        let second = create_feed(kind, &[("a", 1, 1), ("b", 2, 4)]);
+        apply_tasks(&engine, [first, second, delete_id("a", 5)]);
+        engine.engine_version = ENGINE_VERSION;
+        // A feed has deleted both, and these deletions arrive late.
+        apply_tasks(&engine, [delete_id("c", 3), delete_id("d", 4)]);
+        for version in [6, 7] {
+            let rows = [("a", 1, 1), ("b", 2, version), ("c", 3, 1), ("d", 4, 1)];
+            assert_eq!(apply_tasks(&engine, [create_feed(kind, &rows)]), 3, "{kind:?}");
+            assert_eq!(read_prices(&engine), json!({ "b": 2 }), "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn a_filtered_feed_restores_no_part_that_a_deletion_of_cluster_version_4_has_removed() {
+    let deletions =
+        [Task::delete_documents(json!(["a"])), Task::delete_by_filter("supplier = north")];
+    let kinds = Vec::from_iter(list_feed_kinds().filter(|kind| kind.1.is_some()));
+    for (kind, deletion) in iproduct!(kinds, deletions) {
+        let mut engine = create_engine();
+        engine.engine_version = 4;
+        let feeds = [("a", 1, 1), ("b", 2, 4)].map(|row| create_feed(kind, &[row]));
+        apply_tasks(&engine, [feeds[0].clone(), deletion.with_version(3), feeds[1].clone()]);
+        engine.engine_version = ENGINE_VERSION;
+        apply_tasks(&engine, [create_feed(kind, &[("a", 1, 1), ("b", 2, 5)])]);
+        assert_eq!(read_prices(&engine), json!({ "b": 2 }), "{kind:?}");
+    }
 }
 
 #[test]
@@ -126,12 +170,15 @@ fn a_complete_feed_undoes_truncated_feeds_in_every_order() {
             update(id, "stock", 7),
             Task::delete_documents(json!([id])).with_version(2),
             Task::delete_documents(json!([id])).with_version(4),
+            Task::replace_documents(json!({ "id": id, "supplier": "north", "note": 1, "v": 4 })),
         ];
         let truncated = [6, 8].map(|version| create_feed(kind, &[("a", 1, 1), ("b", 1, version)]));
         let first = create_feed(kind, &[("a", 1, 1), ("b", 1, 2), ("c", 100, 3)]);
         let last = create_feed(kind, &[("a", 1, 1), ("b", 1, 9), (id, 100, 3)]);
         // Below a filter's floor, a deletion that precedes a removed update fails as too late.
-        let is_supported = |pair: &Vec<usize>| kind.1.is_none() || pair[1] != 5;
+        let is_supported = |pair: &Vec<usize>| {
+            (kind.1.is_none() || pair[1] != 5) && !(pair.contains(&5) && pair.contains(&6))
+        };
         for pair in (0..writes.len()).permutations(2).filter(is_supported) {
             let tasks = [&writes[pair[0]], &writes[pair[1]], &truncated[0], &truncated[1]];
             let run_tasks = |order: &[usize]| {
@@ -157,16 +204,19 @@ fn a_complete_feed_undoes_truncated_feeds_in_every_order() {
 }
 
 #[test]
-#[should_panic(expected = "the price of version 4")]
 fn a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted() {
-    let (engine, kind): (_, FeedKind) = (create_engine(), (Task::replace_documents, None));
-    let tasks = [
-        Task::replace_documents(create_row("c", 80, 4)),
-        create_feed(kind, &[("a", 1, 1), ("b", 1, 6)]),
-        create_feed(kind, &[("b", 1, 8), ("c", 100, 3)]),
-    ];
-    apply_tasks(&engine, tasks);
-    assert_eq!(read_prices(&engine)["c"], 80, "the price of version 4");
+    let uploads: [fn(Value) -> Task; 2] = [Task::replace_documents, Task::update_documents];
+    for (kind, create_upload) in iproduct!(list_feed_kinds(), uploads) {
+        let (engine, row) = (create_engine(), create_row("c", 80, 4));
+        let tasks = [
+            create_upload(row.clone()),
+            create_feed(kind, &[("a", 1, 1), ("b", 1, 6)]),
+            create_feed(kind, &[("a", 1, 1), ("b", 1, 7)]),
+            create_feed(kind, &[("b", 1, 8), ("c", 100, 3)]),
+        ];
+        assert_eq!(apply_tasks(&engine, tasks), 1, "{kind:?}");
+        assert!(list_values(&engine).as_array().unwrap().contains(&row), "{kind:?}");
+    }
 }
 
 #[test]

@@ -11,8 +11,9 @@ use crate::versioning::write::{Action, Write, WriteResult};
 use crate::{RawField, iterate_fields, push_field};
 
 impl<'a> VersionedDocument<'a> {
-    /// Returns the omission after a feed's deletion at `version`. It keeps the updates that followed
-    /// the oldest field, because the next feed brings that one again.
+    /// Returns the omission after a feed's deletion at `version`. It keeps the removed fields, which
+    /// may be newer than the row of the next feed. After a feed with one version, that row has a
+    /// newer version too, so it keeps only the updates that followed the oldest field.
     pub fn create_omission(&self, version: WriteVersion) -> Option<Omission> {
         let oldest = self.editor.iterate_versions().min();
         let has_deletion_floor = oldest.is_none_or(|oldest| oldest > self.floor);
@@ -28,7 +29,9 @@ impl<'a> VersionedDocument<'a> {
             },
         };
         // The fields of a document that a feed has already deleted are all updates.
-        let start = oldest.filter(|_| self.history.omission.is_none());
+        let first = oldest.filter(|_| self.history.omission.is_none());
+        let has_one_version = self.rules.is_feed && self.rules.filter_floors.feed_version.is_none();
+        let start = first.filter(|_| has_one_version);
         let mut updates = BTreeMap::new();
         for (key, written) in self.editor.iterate_keys() {
             if Some(written) > start && written <= version {
@@ -37,7 +40,11 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         for (version, json) in updates {
-            omission.keep_row(KeptRow { version, is_update: true, json });
+            omission.keep_row(KeptRow {
+                version,
+                is_update: first != Some(version) || version > self.floor,
+                json,
+            });
         }
         Some(omission)
     }

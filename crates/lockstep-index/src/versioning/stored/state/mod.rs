@@ -1,5 +1,6 @@
 //! The versions that belong to a whole index.
 
+mod earlier_feeds;
 mod rules;
 
 use std::collections::BTreeMap;
@@ -9,12 +10,14 @@ use lockstep_types::{ApiError, ErrorCode, TimestampMicros};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+use self::earlier_feeds::EarlierFeeds;
 pub(crate) use self::rules::{TaskTime, VersionRules, create_time_token};
 use super::arrival::ArrivalRange;
 use super::feed_floor::{FeedFloor, SelectionKind};
 use super::history::FloorCondition;
 use super::value::{VersionKind, WriteVersion, is_default};
 use crate::Settings;
+use crate::migration::TaskRules;
 use crate::segment::FloorTable;
 use crate::storage::FileStore;
 
@@ -38,7 +41,8 @@ const MAX_FEED_FILTER_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FloorEntry {
     version: WriteVersion,
-    /// `None` for the time of a token, which stamps refer to for as long as they exist.
+    /// `None` for the time of a token, which stamps refer to for as long as they exist, and for
+    /// every floor since cluster version 5.
     expiry_day: Option<u64>,
 }
 
@@ -50,6 +54,8 @@ pub(crate) struct IndexVersions {
     feed_floors: Vec<FeedFloor>,
     #[serde(default, skip_serializing_if = "is_default")]
     dropped_version: WriteVersion,
+    #[serde(default, skip_serializing_if = "is_default")]
+    earlier_feeds: Option<EarlierFeeds>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +91,9 @@ pub(crate) struct VersionState {
     /// No entry of the floor table above this version has a [`FloorCondition`].
     #[serde(default, skip_serializing_if = "is_default")]
     newest_conditional_floor: WriteVersion,
+    /// `None` until the first task of cluster version 5.
+    #[serde(default, skip_serializing_if = "is_default")]
+    earlier_feeds: Option<EarlierFeeds>,
 }
 
 impl VersionState {
@@ -104,6 +113,17 @@ impl VersionState {
                 kind => self.kind = kind,
             }
         }
+        self.earlier_feeds = match (TaskRules { engine_version }).raises_feed_rows() {
+            true => None,
+            false => {
+                self.earlier_feeds.take().or_else(|| Some(EarlierFeeds::new(&self.feed_floors)))
+            }
+        };
+    }
+
+    /// Returns the earlier feeds, if there were any.
+    fn get_earlier_feeds(&self) -> Option<&EarlierFeeds> {
+        self.earlier_feeds.as_ref().filter(|feeds| !is_default(*feeds))
     }
 
     pub fn keeps_history(&self) -> bool {
@@ -187,7 +207,8 @@ impl VersionState {
     /// Makes every document start from the value of its attribute, and drops all floors.
     pub fn restart(&mut self, floors: &mut FloorTable, kind: Option<VersionKind>) {
         let (generation, keeps_history) = (self.generation + 1, self.keeps_history);
-        *self = Self { generation, kind, keeps_history, ..Self::default() };
+        let earlier_feeds = self.earlier_feeds.as_ref().map(|_| EarlierFeeds::default());
+        *self = Self { generation, kind, keeps_history, earlier_feeds, ..Self::default() };
         *floors = FloorTable::default();
     }
 
@@ -252,6 +273,7 @@ impl VersionState {
             (
                 (state.generation, state.uses_times(), state.min_version, Vec::from_iter(floors)),
                 (state.keeps_history(), state.column_generation, state.dropped_version),
+                state.get_earlier_feeds(),
             )
         });
         left == right
@@ -322,14 +344,14 @@ impl VersionState {
         time_token: Option<u64>,
         time: TimestampMicros,
     ) -> io::Result<()> {
-        let (task_version, expiry_day) =
-            (WriteVersion::from_timestamp(time), compute_expiry_day(time));
+        let task_version = WriteVersion::from_timestamp(time);
+        let expiry_day = self.earlier_feeds.is_none().then(|| compute_expiry_day(time));
         let token_key = time_token.map(format_token_key);
         let token_entry = FloorEntry { version: task_version, expiry_day: None };
         let token_entry = token_key.as_deref().map(|key| (key, token_entry, None));
         let floors = floors.map(|(id, floor, condition)| {
             let version = floor.resolve_token(|_| task_version);
-            (id, FloorEntry { version, expiry_day: Some(expiry_day) }, condition)
+            (id, FloorEntry { version, expiry_day }, condition)
         });
         self.insert_floors(files, table, floors.chain(token_entry))?;
         if self.keeps_history {
@@ -366,17 +388,23 @@ impl VersionState {
     }
 
     pub(crate) fn export_index_versions(&self) -> IndexVersions {
-        let Self { kind, min_version, feed_floors, dropped_version, .. } = self.clone();
-        IndexVersions { kind, min_version, feed_floors, dropped_version }
+        let Self { kind, min_version, feed_floors, dropped_version, earlier_feeds, .. } =
+            self.clone();
+        IndexVersions { kind, min_version, feed_floors, dropped_version, earlier_feeds }
     }
 
     pub(crate) fn import_index_versions(&mut self, versions: IndexVersions) {
+        let earlier_feeds;
         IndexVersions {
+            earlier_feeds,
             kind: self.kind,
             min_version: self.min_version,
             feed_floors: self.feed_floors,
             dropped_version: self.dropped_version,
         } = versions;
+        if let Some(feeds) = &mut self.earlier_feeds {
+            *feeds = earlier_feeds.unwrap_or_else(|| EarlierFeeds::new(&self.feed_floors));
+        }
         if !self.keeps_history {
             self.dropped_version = WriteVersion::LOWEST;
             for floor in &mut self.feed_floors {
@@ -422,6 +450,9 @@ impl VersionState {
         );
         if !is_default(&extension) {
             postcard::to_io(&extension, &mut bytes).expect("writing to a Vec cannot fail");
+        }
+        if let Some(feeds) = self.get_earlier_feeds() {
+            postcard::to_io(feeds, &mut bytes).expect("writing to a Vec cannot fail");
         }
         bytes
     }

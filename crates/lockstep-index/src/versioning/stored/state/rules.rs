@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{VersionState, decode_floor, decode_floor_condition, format_token_key};
+use super::{FloorEntry, VersionState, decode_floor, decode_floor_condition, format_token_key};
 use crate::segment::FloorTable;
 use crate::versioning::stored::history::{FloorCondition, History};
 use crate::versioning::stored::intervals::PastValue;
@@ -55,7 +55,11 @@ impl VersionRules<'_> {
         let Some(value) = self.floors.get(id) else { return Default::default() };
         let mut condition = decode_floor_condition(value);
         let omission = Omission::unpack_from(&mut condition, self.state.generation);
-        (decode_floor(value).version, condition, omission)
+        let FloorEntry { version, expiry_day } = decode_floor(value);
+        let earlier_feeds = self.state.get_earlier_feeds().filter(|_| expiry_day.is_some());
+        let is_earlier_omission =
+            earlier_feeds.is_some_and(|feeds| feeds.may_have_set(version, condition.is_some()));
+        (version, condition, omission.or(is_earlier_omission.then(Omission::default)))
     }
 
     /// Returns the stored form of `condition` and `omission`.
