@@ -110,10 +110,12 @@ impl Upload {
         let client = cluster.get_client(cluster.wait_for_leader().await?);
         let earlier =
             wait_until("tasks are listed", async || self.list_tasks(&client).await).await?;
-        match response.as_ref().map(|response| response.status) {
-            Some(202) => assert_eq!(earlier.len(), 1, "{}", self.label),
-            Some(409 | 503) => assert_eq!(earlier.len(), 0, "{}", self.label),
-            Some(500) | None => assert!(earlier.len() <= 1, "{earlier:?}"),
+        match response.as_ref().map(|response| (response.status, response.get_error_code())) {
+            Some((202, _)) => assert_eq!(earlier.len(), 1, "{}", self.label),
+            Some((409, "write_overtaken") | (503, _)) => {
+                assert_eq!(earlier.len(), 0, "{}", self.label)
+            }
+            Some((500, _)) | None => assert!(earlier.len() <= 1, "{earlier:?}"),
             Some(_) => panic!("unexpected response to {}: {response:?}", self.label),
         }
         let retry = async || {
