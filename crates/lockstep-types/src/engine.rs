@@ -93,6 +93,10 @@ pub enum EngineError {
     Bug(String),
 }
 
+/// A replica prepares one payload of this size at a time, and one settings change that reindexes this
+/// much JSON, which bounds its memory.
+pub const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
+
 /// The index state of one replica. Methods block and may be called from several threads, except
 /// that `apply_batch`, `install_checkpoint` and `withdraw_state` never overlap each other.
 ///
@@ -131,7 +135,8 @@ pub trait IndexEngine: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Estimates how many bytes of JSON applying a small payload reads and writes. Does no I/O.
+    /// Estimates how many bytes of JSON applying a payload reads and writes. Does no I/O, but parses
+    /// the payload of a settings change.
     fn estimate_task_bytes(&self, _operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
         (*payload.bytes).as_ref().len() as u64
     }

@@ -23,6 +23,7 @@ const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
 const HEALTH_PATHS: [&str; 2] = ["/health", "/health/fresh"];
 const FRESH_LEVEL: u8 = HEALTH_PATHS.len() as u8;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(900);
+const TASK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const UPLOAD_CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -75,6 +76,13 @@ impl std::fmt::Display for StatusError {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{}: {}", self.0, String::from_utf8_lossy(&self.1))
     }
+}
+
+/// Whether a repetition of the request would fail too, on any node.
+fn is_permanent_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|StatusError(status, _)| {
+        status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS
+    })
 }
 
 /// Returns the body of a successful response.
@@ -333,11 +341,7 @@ impl Target {
                     return Ok(Receipt { task_uid, upload_end_time });
                 }
                 Err(error) => {
-                    let is_permanent =
-                        error.downcast_ref().is_some_and(|StatusError(status, _)| {
-                            status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS
-                        });
-                    if is_permanent || Instant::now() > deadline {
+                    if is_permanent_error(&error) || Instant::now() > deadline {
                         return Err(error.context(format!("{method} {path} failed")));
                     }
                     errors.push(format!("{error:#}"));
@@ -378,23 +382,51 @@ impl Target {
         }
     }
 
+    /// Asks the next node after a transient error, such as the 503 during an election.
     pub async fn wait_for_success(&self, task_uid: u64) -> Result<()> {
-        let start = Instant::now();
+        let (start, path, mut number) = (Instant::now(), format!("/tasks/{task_uid}"), task_uid);
         while start.elapsed() < WRITE_TIMEOUT {
-            let task = fetch_json(self.build_request(
-                self.select_node(task_uid),
-                Method::GET,
-                &format!("/tasks/{task_uid}"),
-            ))
-            .await?;
-            match task["status"].as_str() {
-                Some("succeeded") => return Ok(()),
-                Some("enqueued" | "processing") => {
-                    tokio::time::sleep(Duration::from_millis(10) + start.elapsed() / 50).await
-                }
-                _ => bail!("task {task_uid} did not succeed: {task}"),
+            let request = self.build_request(self.select_node(number), Method::GET, &path);
+            match fetch_json(request.timeout(TASK_ATTEMPT_TIMEOUT)).await {
+                Ok(task) => match task["status"].as_str() {
+                    Some("succeeded") => return Ok(()),
+                    Some("enqueued" | "processing") => {}
+                    _ => bail!("task {task_uid} did not succeed: {task}"),
+                },
+                Err(error) if is_permanent_error(&error) => return Err(error),
+                Err(_) => number += 1,
             }
+            tokio::time::sleep(Duration::from_millis(10) + start.elapsed() / 50).await;
         }
         bail!("task {task_uid} did not finish within {WRITE_TIMEOUT:?}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// Answers one request with each of `statuses`, and a succeeded task as the body.
+    fn start_server(statuses: &'static [u16]) -> Target {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        std::thread::spawn(move || {
+            for status in statuses {
+                let (mut stream, _) = listener.accept().unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let body = json!({ "status": "succeeded" });
+                write!(stream, "HTTP/1.1 {status} Any\r\nconnection: close\r\n\r\n{body}").unwrap();
+            }
+        });
+        Target::new(TargetOptions { urls, ..Default::default() })
+    }
+
+    #[tokio::test]
+    async fn waiting_for_a_task_retries_only_transient_errors() {
+        start_server(&[503, 429, 200]).wait_for_success(1).await.unwrap();
+        start_server(&[404, 200]).wait_for_success(1).await.unwrap_err();
     }
 }

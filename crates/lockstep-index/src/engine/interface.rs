@@ -2,7 +2,7 @@
 
 use super::shard_batches::ComputedBatch;
 use super::{Engine, MIN_PARALLEL_PAYLOAD_BYTES, get_payload_size};
-use crate::update::{estimate_input_bytes, read_write_set};
+use crate::update::{estimate_preparation_bytes, read_write_set};
 use crate::{catch_failures, shards};
 use lockstep_types::{
     AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
@@ -48,7 +48,7 @@ impl IndexEngine for Engine {
 
     fn estimate_task_bytes(&self, operation: &IndexOperation, payload: &VerifiedPayload) -> u64 {
         let version = self.components.publisher.get_version().unwrap_or_default();
-        estimate_input_bytes(&version, operation, payload)
+        estimate_preparation_bytes(&version, operation, payload)
     }
 
     fn read_write_set(

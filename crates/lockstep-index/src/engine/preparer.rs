@@ -17,7 +17,7 @@ use crate::publisher::VersionPublisher;
 use crate::shards::place_missing_index;
 use crate::storage::FileStore;
 use crate::update::{
-    MIN_BULK_INPUT_BYTES, Preparation, estimate_input_bytes, get_target_index, prepare_task,
+    MIN_BULK_INPUT_BYTES, Preparation, estimate_preparation_bytes, get_target_index, prepare_task,
 };
 
 /// A preparation is rebased once this many documents have changed.
@@ -50,7 +50,10 @@ pub(super) struct Preparer {
     /// Runs small preparations, reads of small write sets, and all rebases, which must outpace the batches.
     pub nice_pool: ThreadPool,
     nice_pool_clocks: CpuClocks,
+    /// The leader admits one holder of each at a time. They bound the memory when a preparation outlives
+    /// its write or its leader.
     bulk_preparation_lock: Mutex<()>,
+    bulk_reindex_lock: Mutex<()>,
     /// One is held by each preparation of a smaller payload that runs on a background pool.
     medium_preparation_locks: [Mutex<()>; MAX_BACKGROUND_MEDIUM_PREPARATIONS],
 }
@@ -75,6 +78,7 @@ impl Preparer {
             nice_pool,
             nice_pool_clocks,
             bulk_preparation_lock: Mutex::default(),
+            bulk_reindex_lock: Mutex::default(),
             medium_preparation_locks: Default::default(),
         })
     }
@@ -86,12 +90,15 @@ impl Preparer {
         placement: Option<&Placement>,
     ) -> io::Result<()> {
         let Self { files, cache, nice_pool, .. } = self;
-        let is_bulk_payload = (*payload.bytes).as_ref().len() as u64 >= MIN_BULK_INPUT_BYTES;
-        let queue_lock = is_bulk_payload.then_some(&self.bulk_preparation_lock);
         let input_bytes = self
             .publisher
             .get_version()
-            .map_or(0, |version| estimate_input_bytes(&version, operation, payload));
+            .map_or(0, |version| estimate_preparation_bytes(&version, operation, payload));
+        let (lock, size_bytes) = match operation {
+            IndexOperation::UpdateSettings { .. } => (&self.bulk_reindex_lock, input_bytes),
+            _ => (&self.bulk_preparation_lock, (*payload.bytes).as_ref().len() as u64),
+        };
+        let queue_lock = (size_bytes >= MIN_BULK_INPUT_BYTES).then_some(lock);
         let is_valid = |preparation: &Preparation| {
             let version = self.publisher.get_version().unwrap_or_default();
             let version = place_missing_index(version, operation, placement);

@@ -89,7 +89,21 @@ impl Schema {
 
     /// Whether both schemas build the same text sections.
     pub fn has_same_text(&self, other: &Self) -> bool {
-        let [left, right] = [&self.settings, &other.settings].map(|settings| {
+        self.keeps_text(&other.settings)
+    }
+
+    /// Whether both schemas build the same column sections.
+    pub fn has_same_columns(&self, other: &Self) -> bool {
+        self.keeps_columns(&other.settings)
+    }
+
+    /// Whether a change to `new_settings` rebuilds a section.
+    pub fn is_reindexed_by(&self, new_settings: &Settings) -> bool {
+        !(self.keeps_text(new_settings) && self.keeps_columns(new_settings))
+    }
+
+    fn keeps_text(&self, new_settings: &Settings) -> bool {
+        let [left, right] = [&self.settings, new_settings].map(|settings| {
             let attributes = [&settings.searchable_attributes, &settings.part_number_attributes];
             (
                 attributes.map(BTreeSet::from_iter),
@@ -104,9 +118,8 @@ impl Schema {
         left == right
     }
 
-    /// Whether both schemas build the same column sections.
-    pub fn has_same_columns(&self, other: &Self) -> bool {
-        let [left, right] = [&self.settings, &other.settings].map(|settings| {
+    fn keeps_columns(&self, new_settings: &Settings) -> bool {
+        let [left, right] = [&self.settings, new_settings].map(|settings| {
             let rules = settings.ranking_rules.iter();
             (
                 &settings.filterable_attributes,

@@ -5,6 +5,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
+pub(crate) use lockstep_types::MIN_BULK_INPUT_BYTES;
 use lockstep_types::{
     ApiError, DocumentFormat, IndexOperation, VerifiedPayload, WriteMethod, WriteSet,
 };
@@ -24,9 +25,6 @@ use crate::{
     IndexView, PriceListFormat, Settings, SettingsPatch, Version, extract_document_id,
     iterate_fields,
 };
-
-/// Payloads of this size are prepared one at a time, which bounds memory.
-pub(crate) const MIN_BULK_INPUT_BYTES: u64 = 32 << 20;
 
 /// Indexing a byte of JSON costs about as much as reading this many of a stored document.
 const READ_BYTES_PER_INDEXED_BYTE: u64 = 16;
@@ -236,6 +234,25 @@ pub(crate) fn estimate_input_bytes(
         _ => 0,
     };
     scale_cost(stored_cost).max(payload_cost)
+}
+
+/// Like [`estimate_input_bytes`], but a settings change that keeps every section costs only its
+/// payload. That takes as long to find out as parsing the settings.
+pub(crate) fn estimate_preparation_bytes(
+    version: &Version,
+    operation: &IndexOperation,
+    payload: &VerifiedPayload,
+) -> u64 {
+    let bytes = (*payload.bytes).as_ref();
+    if let IndexOperation::UpdateSettings { .. } = operation {
+        let index = get_target_index(version, operation);
+        let settings = SettingsPatch::parse_with_rules(bytes, version.predict_task_rules())
+            .and_then(|patch| patch.apply_to(index.settings()));
+        if !settings.is_ok_and(|settings| index.schema.is_reindexed_by(&settings)) {
+            return bytes.len() as u64;
+        }
+    }
+    estimate_input_bytes(version, operation, payload)
 }
 
 /// The factor by which the lists in `settings` can raise the cost of indexing a byte.

@@ -1,6 +1,7 @@
 //! Tests of the index engine through its public interface.
 
 mod absent_columns;
+mod admission;
 mod bulk;
 mod change_log;
 mod combined_tasks;

@@ -71,6 +71,18 @@ impl ModelEngine {
         self.state.lock().preparation_fault = fault;
     }
 
+    /// Makes every task seem to read `size_bytes`.
+    #[cfg(test)]
+    pub fn set_min_task_bytes(&self, size_bytes: u64) {
+        self.state.lock().min_task_bytes = size_bytes;
+    }
+
+    /// Returns the number of published tasks at the start of each preparation.
+    #[cfg(test)]
+    pub fn list_preparation_task_counts(&self) -> Vec<usize> {
+        self.state.lock().preparation_task_counts.clone()
+    }
+
     pub fn count_preparations(&self) -> usize {
         self.state.lock().preparations.len()
     }

@@ -84,6 +84,10 @@ struct EngineState {
     are_large_merges_deferred: bool,
     /// The payload hashes of the preparations that were not discarded.
     preparations: BTreeSet<Digest>,
+    /// The number of published tasks at the start of each preparation.
+    preparation_task_counts: Vec<usize>,
+    /// The least result of `estimate_task_bytes`.
+    min_task_bytes: u64,
 }
 
 impl ModelEngine {
@@ -236,7 +240,13 @@ impl IndexEngine for ModelEngine {
             }
             None => state.preparations.insert(payload.hash),
         };
+        let task_count = state.version.as_ref().map_or(0, |version| version.records.len());
+        state.preparation_task_counts.push(task_count);
         Ok(())
+    }
+
+    fn estimate_task_bytes(&self, _: &IndexOperation, payload: &VerifiedPayload) -> u64 {
+        self.state.lock().min_task_bytes.max((*payload.bytes).as_ref().len() as u64)
     }
 
     fn read_write_set(

@@ -49,6 +49,8 @@ pub struct Router {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// Pairs of source and destination whose requests are refused, as by a firewall.
     pub refused_links: BTreeSet<(usize, usize)>,
+    /// The name of a service whose requests are refused on every link.
+    pub refused_service: Option<&'static [u8]>,
     /// Hosts that receive no request from another host, and still get the responses to their own.
     pub blocked_listeners: BTreeSet<usize>,
     /// The extra delay of each message, by source and destination.
@@ -74,6 +76,7 @@ impl Router {
             conditions: LinkConditions::default(),
             blocked_links: BTreeSet::new(),
             refused_links: BTreeSet::new(),
+            refused_service: None,
             blocked_listeners: BTreeSet::new(),
             link_delays: BTreeMap::new(),
             link_losses: BTreeMap::new(),
@@ -106,7 +109,9 @@ impl Router {
         {
             (self.now, source, destination, body).hash(&mut self.hasher);
         }
-        if self.refused_links.contains(&(source, destination))
+        let is_refused_service = |name: &[u8]| matches!(&message, Message::Request { body, .. } if body.windows(name.len()).any(|it| it == name));
+        if (self.refused_links.contains(&(source, destination))
+            || self.refused_service.is_some_and(is_refused_service))
             && let Message::Request { responder: Some(responder), .. } = message
         {
             let result = Err(NetworkError::ConnectionRefused);

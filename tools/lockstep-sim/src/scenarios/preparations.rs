@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use lockstep_cluster::TaskRequest;
+use lockstep_cluster::{ClusterConfig, TaskRequest};
 use lockstep_tasks::TaskOperation;
 use lockstep_types::{ErrorCode, IndexOperation, IndexSwap};
 
 use super::client_operations::{SMALL_BYTES, create_request};
-use super::{LEASE_DURATION, WRITE_DURATION, run_cluster, run_scenario};
+use super::{
+    HOST_COUNT, LEASE_DURATION, WRITE_DURATION, run_cluster, run_configured_cluster, run_scenario,
+};
 use crate::checker::Write;
 use crate::client_writes::create_document_write;
 use crate::engine::PreparationFault;
@@ -34,6 +36,61 @@ fn replicas_that_skip_a_preparation_do_not_make_its_majority() {
         simulation.assert_task_count_stays(3);
         set_stalled(simulation, followers, false);
         assert_eq!(simulation.wait_for_uid(&feed), Ok(3));
+    });
+}
+
+/// Sends one operation for each of four indexes at once, each with an input of 300 MB. Asserts that no
+/// replica begins two preparations on one version, and that a majority prepares each task.
+fn assert_bulk_tasks_take_turns(
+    simulation: &mut Simulation,
+    create_operation: fn(&str) -> TaskOperation,
+) {
+    let engines =
+        Vec::from_iter((0..HOST_COUNT).map(|it| simulation.get_process(it).engine.clone()));
+    engines.iter().for_each(|engine| engine.set_min_task_bytes(300_000_000));
+    let responses = Vec::from_iter((0..4).map(|host| {
+        let request = TaskRequest::new(create_operation(&format!("index{host}")));
+        simulation.send_request(host, request, host as u64, SMALL_BYTES)
+    }));
+    responses.iter().for_each(|response| _ = simulation.wait_for_uid(response).unwrap());
+    let task_counts = Vec::from_iter(engines.iter().map(|it| it.list_preparation_task_counts()));
+    assert!(task_counts.iter().all(|it| it.is_sorted_by(|a, b| a < b)), "{task_counts:?}");
+    assert!(
+        task_counts.concat().len() >= responses.len() * (HOST_COUNT / 2 + 1),
+        "{task_counts:?}"
+    );
+}
+
+#[test]
+fn replicas_apply_a_bulk_write_before_they_prepare_the_next() {
+    run_scenario(|simulation, _, _| {
+        assert_bulk_tasks_take_turns(simulation, create_document_write);
+    });
+}
+
+#[test]
+fn replicas_apply_a_bulk_reindex_before_they_prepare_the_next() {
+    run_scenario(|simulation, _, _| {
+        assert_bulk_tasks_take_turns(simulation, |index_uid| {
+            let index_uid = index_uid.to_owned();
+            TaskOperation::Index(IndexOperation::UpdateSettings {
+                index_uid,
+                allow_index_creation: true,
+            })
+        });
+    });
+}
+
+#[test]
+fn write_whose_preparation_calls_fail_is_registered_at_the_timeout() {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let configure = |config: &mut ClusterConfig| config.replica.preparation_timeout = TIMEOUT;
+    run_configured_cluster(HOST_COUNT, configure, |simulation, leader, _| {
+        simulation.router.lock().refused_service = Some(b"replica.prepare");
+        let started_at = simulation.now;
+        assert_eq!(simulation.run_request(leader, create_request(), MEDIUM_BYTES), Ok(1));
+        let duration = simulation.now - started_at;
+        assert!((TIMEOUT..TIMEOUT + LEASE_DURATION).contains(&duration), "it took {duration:?}");
     });
 }
 

@@ -1,14 +1,16 @@
 //! Has replicas index an expensive task before it is registered, so that applying it does not hold up
 //! the tasks behind it. For one replica, preparation is only a cache, and may fail or be skipped.
 
+mod admission;
 mod crashes;
 mod round;
 
 use std::io::ErrorKind;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use admission::PreparationPermit;
+use admission::PreparationQueues;
 use crashes::CrashCounter;
 use lockstep_payload::{PayloadError, UploadDescriptor};
 use lockstep_runtime::{Lane, Priority, Request};
@@ -92,6 +94,8 @@ pub(crate) struct Preparer {
     /// Kept until they are applied, because hashing 300 MB again would delay later tasks.
     prepared_payloads: Mutex<Vec<(PayloadId, VerifiedPayload)>>,
     crashes: Arc<CrashCounter>,
+    /// Used on the leader.
+    queues: PreparationQueues,
 }
 
 impl Preparer {
@@ -102,8 +106,9 @@ impl Preparer {
     ) -> Arc<Self> {
         let path = context.data_directory.join("tasks").join("preparation-attempts");
         let crashes = Arc::new(CrashCounter::new(context.runtime.clone(), path));
+        let (prepared_payloads, queues) = Default::default();
         let preparer =
-            Arc::new(Self { context, state, leases, prepared_payloads: Mutex::default(), crashes });
+            Arc::new(Self { context, state, leases, prepared_payloads, crashes, queues });
         preparer.context.register_service(&preparer, Self::handle_preparation);
         preparer
     }
@@ -133,11 +138,7 @@ impl Preparer {
             _ if matches!(operation, IndexOperation::UpdateSettings { .. }) => {
                 return TaskCost::Large;
             }
-            Some(content) if operation.has_write_set() => {
-                // It takes microseconds, and the blocking pool may be occupied by a slow disk.
-                let estimate = || self.context.engine.estimate_task_bytes(operation, &content);
-                catch_unwind(AssertUnwindSafe(estimate)).unwrap_or(u64::MAX).max(upload.size_bytes)
-            }
+            Some(_) if operation.has_write_set() => self.estimate_write_bytes(operation, upload),
             // The cost of a deletion by filter, or of a full feed, does not show in its payload.
             Some(_) => config.min_preparation_bytes.max(upload.size_bytes),
             None => upload.size_bytes,
@@ -270,7 +271,7 @@ impl Preparer {
     /// Releases the preparations of payloads that are applied or never will be. Retention can keep
     /// an applied payload for hours, and one of a few megabytes is on the heap.
     async fn discard_obsolete_preparations(&self) {
-        let mut hashes = Vec::new();
+        let mut discarded = Vec::new();
         let applied_task_count = count_tasks(self.state.get_position());
         self.context.consensus.read_state(|state| {
             let is_unapplied = |payload| has_task_from(state, applied_task_count, payload);
@@ -284,17 +285,22 @@ impl Preparer {
                 if state.get_payload_status(id) != PayloadStatus::Unreferenced {
                     self.context.payloads.mark_reusable(id);
                 }
-                hashes.push(content.hash);
+                discarded.push(content);
             }
-            // A retry stores the same bytes under a new id.
-            hashes.retain(|hash| prepared.iter().all(|(_, content)| content.hash != *hash));
         });
-        for hash in hashes {
+        for content in discarded {
+            // A retry stores the same bytes under a new id.
+            let is_needed =
+                self.prepared_payloads.lock().iter().any(|(_, other)| other.hash == content.hash);
             let engine = self.context.engine.clone();
-            self.context
-                .runtime
-                .run_blocking(Priority::Background, move || engine.discard_preparation(hash))
-                .await;
+            // Freeing a large payload takes milliseconds, so it holds no lock and no async worker.
+            let discard = move || {
+                if !is_needed {
+                    engine.discard_preparation(content.hash);
+                }
+                drop(content);
+            };
+            self.context.runtime.run_blocking(Priority::Background, discard).await;
         }
     }
 }

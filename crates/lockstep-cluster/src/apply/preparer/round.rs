@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lockstep_payload::UploadDescriptor;
 use lockstep_types::{ApiError, ErrorCode, IndexOperation, NodeId, PayloadRef};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Preparation, PreparationFailure, PreparationReply, Preparer, TaskCost};
+use super::{
+    Preparation, PreparationFailure, PreparationPermit, PreparationReply, Preparer, TaskCost,
+};
 use crate::placement::{Participants, find_placement, wait_for_placement};
 use crate::replica::join_member_names;
 
@@ -73,17 +76,19 @@ fn select_failure(
 impl Preparer {
     /// Has the replicas prepare a stored payload before its `RegisterTask` is proposed. Fails if no
     /// majority can, or one of its shards is suspended. A replica that is too far behind to try does not
-    /// count against the write.
+    /// count against the write. The caller keeps the permit while it registers the task, so that every
+    /// replica applies it before the next preparation of its queue.
     pub async fn prepare_on_replicas(
         &self,
         operation: &IndexOperation,
-        payload: PayloadRef,
+        (upload, payload): (&UploadDescriptor, PayloadRef),
         cost: TaskCost,
-    ) -> Result<(), ApiError> {
-        let deadline = Instant::now() + self.context.config.preparation_timeout;
+    ) -> Result<PreparationPermit, ApiError> {
         self.check_shards_are_available(operation)?;
+        let mut placement = wait_for_placement(&self.context, operation).await;
+        let permit = self.admit_preparation(operation, upload, payload).await;
+        let deadline = Instant::now() + self.context.config.preparation_timeout;
         loop {
-            let placement = wait_for_placement(&self.context, operation).await;
             let preceding_task_uid =
                 self.context.consensus.read_state(|state| state.last_task_uid());
             let request = Preparation {
@@ -93,14 +98,16 @@ impl Preparer {
                 cost,
                 placement,
             };
-            let Err(failure) = self.run_round(&request, deadline).await else { return Ok(()) };
+            let Err(failure) = self.run_round(&request, deadline).await else { return Ok(permit) };
             self.check_shards_are_available(operation)?;
             match failure {
                 // A deletion frees space, so it runs without a preparation that does not fit.
-                Some(PreparationFailure::NoSpace) if is_deletion(operation) => return Ok(()),
+                Some(PreparationFailure::NoSpace) if is_deletion(operation) => return Ok(permit),
                 Some(failure) => return Err(build_refusal(failure)),
+                None if Instant::now() >= deadline => return Ok(permit),
                 None => sleep(RETRY_DELAY).await,
             }
+            placement = wait_for_placement(&self.context, operation).await;
         }
     }
 

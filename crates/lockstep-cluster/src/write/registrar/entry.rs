@@ -9,7 +9,7 @@ use lockstep_types::{ApiError, PayloadId, PayloadRef};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::apply::TaskCost;
+use crate::apply::{PreparationPermit, TaskCost};
 use crate::leader_call::AttemptError;
 use crate::write::messages::{Submission, WriteStatus};
 
@@ -86,6 +86,8 @@ pub(super) struct Entry {
     pub estimate: Estimate,
     /// With the membership epoch in which its majority was counted.
     pub payload: Option<(PayloadRef, u64)>,
+    /// Held from the end of its preparation until it is registered, unless it has to wait.
+    pub preparation_permit: Option<PreparationPermit>,
     /// How often a settings change has invalidated the preparation, or this one has yielded.
     pub restart_count: u32,
     /// Whether it is in `Session::throttled`.
@@ -135,6 +137,7 @@ impl Entry {
             doubt: Doubt::Unexamined,
             estimate: Estimate { cost: TaskCost::Small, revision: 0, has_waited: false },
             payload: None,
+            preparation_permit: None,
             restart_count: 0,
             is_throttled: false,
             times,

@@ -12,7 +12,7 @@ use super::Session;
 use super::inversions::find_task;
 use super::pending_store::StoreResult;
 use super::schedule::Wakeup;
-use crate::apply::TaskCost;
+use crate::apply::{PreparationPermit, TaskCost};
 use crate::write::registrar::conflicts::{Scope, WriteSetState};
 use crate::write::registrar::entry::{JobHandle, WriteState};
 use crate::write::registrar::order::{Phase, Position};
@@ -26,7 +26,7 @@ const MAX_DIRECT_READ_BYTES: usize = 4 << 10;
 
 pub(super) enum JobResult {
     Stored(StoreResult),
-    Prepared(Position, Result<(), ApiError>),
+    Prepared(Position, Result<PreparationPermit, ApiError>),
     WriteSetRead(Position, WriteSetState),
     /// The write set was read under another primary key than a pending predecessor would set.
     OtherPrimaryKey(Position),
@@ -66,8 +66,9 @@ impl Session<'_> {
                 }
                 self.set_write_set(position, WriteSetState::Requested);
             }
-            Ok(JobResult::Prepared(position, Ok(()))) => {
-                self.get_entry(position).state = WriteState::Ready;
+            Ok(JobResult::Prepared(position, Ok(permit))) => {
+                let entry = self.get_entry(position);
+                (entry.state, entry.preparation_permit) = (WriteState::Ready, Some(permit));
                 self.order.wake_write(position);
             }
             Ok(JobResult::Prepared(position, Err(error))) => self.refuse_write(position, error),
@@ -126,7 +127,8 @@ impl Session<'_> {
         let (payload, _) = entry.payload.expect("the payload is stored");
         let prepare = async move {
             let operation = submission.get_index_operation().expect("it has a payload");
-            let result = preparer.prepare_on_replicas(operation, payload, cost).await;
+            let upload = submission.upload.as_ref().expect("it has a payload");
+            let result = preparer.prepare_on_replicas(operation, (upload, payload), cost).await;
             JobResult::Prepared(position, result)
         };
         let handle = JobHandle(self.jobs.start_job(prepare));

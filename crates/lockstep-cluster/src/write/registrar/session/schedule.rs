@@ -109,6 +109,10 @@ impl Session<'_> {
                 }
                 Err(error) => self.refuse_write(position, error),
             }
+            // A write that is not proposed may wait for one that needs its permit.
+            if let Some(entry) = self.entries.get_mut(&position) {
+                entry.preparation_permit.take_if(|_| !matches!(entry.state, WriteState::Proposed));
+            }
         }
     }
 
