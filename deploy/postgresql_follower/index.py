@@ -60,6 +60,8 @@ class Index:
         self.has_unchecked_task = False
         # True if another client's task, which can be a swap, precedes an unverified write.
         self.has_task_gap = False
+        # For each unverified write, one of its ids and a version just below the floor that it has set.
+        self.test_versions: dict[str, int] = {}
 
     def check_primary_key(self) -> None:
         """Fails if the index has another primary key. The API key need not have `indexes.get`."""
@@ -135,23 +137,34 @@ class Index:
         return is_complete and not self.has_foreign_deletion()
 
     def verify_floors(self, fingerprint: str) -> bool:
-        """Changes nothing: an update through an array is skipped below a floor, and else fails."""
-        ids, version = self.checkpoint.list_ids(), self.checkpoint.get_test_version()
-        rows = [{self.key_column: id_, "checkpoint": [0], "checkpoint.test": 0} for id_ in ids]
+        """Returns whether one index has both the checkpoint and the unverified writes.
+
+        Changes nothing: an update through an array is skipped below a floor, and else fails.
+        """
+        versions, self.test_versions = self.test_versions, {}
+        for id_ in self.checkpoint.list_ids():
+            versions[id_] = self.checkpoint.get_test_version()
+        # As two rows, they also fail in an index without versions.
+        rows = [
+            {self.key_column: id_, VERSION_ATTRIBUTE: str(version), **fields}
+            for id_, version in versions.items()
+            for fields in ({"checkpoint": [0]}, {"checkpoint.test": 0})
+        ]
         body = json.dumps(rows).encode()
         try:
             outdated_count = self.run_task(
-                "PUT", "documents", body, version, fingerprint, primaryKey=self.key_column
+                "PUT", "documents", body, None, fingerprint, primaryKey=self.key_column
             )
         except RefusedError as error:
             if error.code != "invalid_document_update":
                 raise
             return False
         self.has_task_gap = False
-        return outdated_count == len(ids)
+        return outdated_count == len(versions)
 
     def start_load(self) -> None:
         checkpoint = Checkpoint(uuid.uuid4().hex)
+        self.test_versions.clear()
         # Only this task has the number 0, at which `has_foreign_deletion` stops.
         self.checkpoint = Checkpoint(checkpoint.load_id, number=0)
         self.delete_documents(checkpoint.list_ids(), checkpoint.get_floor(), "")
@@ -174,11 +187,18 @@ class Index:
             )
 
     def run_task(
-        self, method: str, route: str, body: bytes, version: int, fingerprint: str, **query: str
+        self,
+        method: str,
+        route: str,
+        body: bytes,
+        version: int | None,
+        fingerprint: str,
+        **query: str,
     ) -> int:
         """Returns the number of documents that the task has skipped as outdated."""
         checkpoint = f"{self.checkpoint.load_id} {self.checkpoint.number} {self.checkpoint.lsn}"
-        query["version"] = str(version)
+        if version is not None:
+            query["version"] = str(version)
         query["customMetadata"] = (
             f"follow-postgresql {self.get_version()} {fingerprint} {checkpoint}"
         )
@@ -189,6 +209,11 @@ class Index:
                 self.check_last_task()
         self.last_task_uid, self.has_unchecked_task = task["uid"], True
         return task["details"].get("outdatedDocuments") or 0
+
+    def record_write(self, id_: str, version: int) -> None:
+        """Notes that the last task has set the floor of `id_`, if a swap may have preceded it."""
+        if self.has_task_gap:
+            self.test_versions[id_] = version - 1
 
     def run_write(
         self, route: str, body: bytes, version: int, fingerprint: str, **query: str
@@ -222,6 +247,7 @@ class Index:
         body = b"[" + b",".join(document for _, document in documents) + b"]"
         try:
             self.replace_documents(body, version, fingerprint)
+            self.record_write(documents[0][0], version)
             return []
         except RefusedError as error:
             if error.code not in ROW_ERROR_CODES:
@@ -270,6 +296,7 @@ class Index:
             return
         try:
             self.run_write("documents/delete-batch", json.dumps(ids).encode(), version, fingerprint)
+            self.record_write(ids[0], version)
         except RefusedError as error:
             if error.code != "payload_too_large" or len(ids) == 1:
                 raise
@@ -292,3 +319,4 @@ class Index:
             maxDeletedFraction="1",
             skipCreation="true",
         )
+        self.record_write(str(uuid.uuid4()), version)

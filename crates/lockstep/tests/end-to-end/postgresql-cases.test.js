@@ -432,6 +432,18 @@ test("a deleted index is loaded again", async (context) => {
   await fixture.checkEqualCopy();
 });
 
+test("the test of the floors stores nothing in an index without versions", async (context) => {
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  fixture.onWrite = async ({ body }) => {
+    if (!body.includes("checkpoint.test")) return;
+    fixture.onWrite = () => {};
+    await cluster.runTask("DELETE", "/indexes/parts");
+  };
+  await fixture.runSql("UPDATE parts SET price = 11 WHERE id = 1");
+  await fixture.postgresql.waitForSlot("parts");
+  await fixture.checkEqualCopy();
+});
+
 const MISSED_CHANGES_SQL =
   "UPDATE parts SET price = 20 WHERE id = 1; DELETE FROM parts WHERE id = 2;";
 
@@ -540,11 +552,20 @@ test("a write during a swap that is undone before the next checkpoint is repeate
   await fixture.checkEqualCopy();
 });
 
-// A known issue: the write and the test of the floors are separate tasks.
-test("expected to fail: a write is repeated if both swaps enclose only its batch", async (context) => {
-  await writeDuringSwap(context, 1);
-  const [{ price }] = await readDocuments(cluster.url, "parts");
-  assert.throws(() => assert.equal(price, 20, "the write is lost"), /the write is lost/);
+test("a write is repeated if both swaps enclose only its batch", async (context) => {
+  const fixture = await writeDuringSwap(context, 1);
+  await fixture.checkEqualCopy();
+});
+
+test("the tasks of other clients cause no reload", async (context) => {
+  context.after(() => cluster.runTask("DELETE", "/indexes/other"));
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  const logLength = fixture.follower.log.length;
+  fixture.onWrite = () => cluster.runTask("POST", "/indexes/other/documents", [{ id: 1 }]);
+  await fixture.runSql("UPDATE parts SET price = 20 WHERE id = 1; DELETE FROM parts WHERE id = 2");
+  await fixture.postgresql.waitForSlot("parts");
+  await fixture.checkEqualCopy();
+  assert.doesNotMatch(fixture.follower.log.slice(logLength), /reload/);
 });
 
 test("an index with another primary key is refused unchanged", async (context) => {
