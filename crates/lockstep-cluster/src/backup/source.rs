@@ -5,10 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use lockstep_runtime::Priority;
-use lockstep_tasks::{ApiKeyIdentity, FIRST_SHARD, ReplayTask, TaskState, UpdateBackups};
+use lockstep_tasks::{
+    ApiKeyIdentity, FIRST_SHARD, ReplayBatch, ReplayTask, TaskState, UpdateBackups,
+};
 use lockstep_types::versions::TASK_STORE;
 use lockstep_types::{
-    ApiError, BatchUid, IndexFile, PayloadRef, SharedBytes, TaskUid, TimestampMicros,
+    ApiError, BatchUid, Digest, IndexFile, PayloadRef, SharedBytes, TaskUid, TimestampMicros,
 };
 
 use super::format::{
@@ -34,6 +36,9 @@ const MAX_PAGE_TASK_COUNT: usize = 1000;
 const MAX_PAGE_PAYLOAD_BYTES: u64 = 16 << 20;
 /// A task that finishes sooner is only archived with its batch.
 const MIN_UNFINISHED_AGE_MICROS: u64 = 250_000;
+/// From this cluster version on, a decided batch is archived before it finishes. An earlier node would
+/// report such an archive as a fork.
+const DECIDED_ARCHIVE_VERSION: u32 = 5;
 
 /// The payloads of the tasks from a checkpoint up to `next_task_uid`.
 struct CollectedPayloads {
@@ -151,7 +156,7 @@ impl BackupSource {
         result.map_err(|_| build_unavailable_error("its log does not confirm every checkpoint"))
     }
 
-    /// Returns finished batches from `first_uid` on, unfinished tasks from `first_task_uid` on, and the
+    /// Returns finished and decided batches from `first_uid` on, unfinished tasks from `first_task_uid` on, and the
     /// API keys if they are newer than `api_key_revision`.
     pub async fn read_archive_page(
         &self,
@@ -230,7 +235,7 @@ fn build_archived_task(state: &TaskState, task: &ReplayTask) -> ArchivedTask {
     ArchivedTask { replay, record, summary, inline_payload: None }
 }
 
-/// With shards, a task is only acknowledged once they have computed it, so none waits for indexing.
+/// With shards, a task is only acknowledged once its batch is decided, and the page has that batch.
 fn add_unfinished_tasks(
     page: &mut ArchivePage,
     state: &TaskState,
@@ -262,31 +267,51 @@ fn add_unfinished_tasks(
     page.unfinished_tasks = tasks.map(build_task).collect();
 }
 
+/// Returns the digest of `batch` once nothing can change it. A decided batch may still wait for leases.
+fn find_final_digest(state: &TaskState, batch: &ReplayBatch) -> Option<Digest> {
+    let decision =
+        batch.get_decision().filter(|_| state.cluster_version() >= DECIDED_ARCHIVE_VERSION);
+    batch.digest.or(decision.map(|decision| decision.result.position.digest))
+}
+
 /// Leaves `covered_until` at the time of the first task that the page lacks.
 fn build_archive_page(state: &TaskState, requested_uid: BatchUid) -> ArchivePage {
     let floor = state.retention().floor;
     let first_uid = requested_uid.max(count_batches(state.get_highest_floor_position()));
     let previous_digest = requested_uid.checked_sub(1).and_then(|uid| {
         let floor_digest = floor.filter(|floor| floor.batch_uid == uid).map(|floor| floor.digest);
-        floor_digest.or_else(|| state.get_replay_batch(uid)?.digest)
+        floor_digest.or_else(|| find_final_digest(state, state.get_replay_batch(uid)?))
     });
+    let unfinished =
+        (state.next_unfinished_batch_uid()..).map_while(|uid| state.get_replay_batch(uid));
+    let last_decided = unfinished.take_while(|it| find_final_digest(state, it).is_some()).last();
+    let last_task_uid = last_decided.map(|batch| batch.last_task_uid);
+    let last_task_uid = last_task_uid.or(state.last_finished_position().map(|last| last.task_uid));
     let mut page = ArchivePage {
         previous_digest,
-        finished_batch_count: Some(state.next_unfinished_batch_uid()),
+        finished_batch_count: Some(
+            last_decided.map_or(state.next_unfinished_batch_uid(), |it| it.uid + 1),
+        ),
         next_task_uid: Some(state.next_task_uid()),
         api_key_change_id: state.get_api_key_change_id(),
         ..Default::default()
     };
     let (mut task_count, mut payload_bytes) = (0, 0);
-    let mut next_task_uid = state.last_finished_position().map_or(0, |last| last.task_uid + 1);
+    let mut next_task_uid = last_task_uid.map_or(0, |uid| uid + 1);
     for batch in (first_uid..).map_while(|uid| state.get_replay_batch(uid)) {
-        let Some(digest) = batch.digest else { break };
+        let Some(digest) = find_final_digest(state, batch) else { break };
         if task_count >= MAX_PAGE_TASK_COUNT || payload_bytes >= MAX_PAGE_PAYLOAD_BYTES {
             (page.has_more, next_task_uid) = (true, batch.first_task_uid);
             break;
         }
         let tasks = state.get_replay_tasks(batch).map(|task| build_archived_task(state, task));
-        let tasks = Vec::from_iter(tasks);
+        let mut tasks = Vec::from_iter(tasks);
+        if let Some(decision) = batch.get_decision().filter(|_| batch.digest.is_none()) {
+            for (task, outcome) in tasks.iter_mut().zip(&decision.result.outcomes) {
+                task.record = state.preview_finished_task(&task.replay, outcome.clone());
+                task.replay.has_failed = outcome.error.is_some();
+            }
+        }
         let payloads = tasks.iter().filter_map(|task| task.replay.payload);
         payload_bytes += payloads.map(|payload| payload.size_bytes).sum::<u64>();
         task_count += tasks.len();

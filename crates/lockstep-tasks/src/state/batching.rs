@@ -1,15 +1,22 @@
 //! Batch decisions and outcomes.
 
 use croaring::Bitmap64;
-use lockstep_types::{ApiError, BatchResult, ErrorCode, TaskUid, TimestampMicros};
+use lockstep_types::{ApiError, BatchResult, ErrorCode, TaskOutcome, TaskUid, TimestampMicros};
 
 use super::decisions::{abort_tasks, decide_batch_without_shards, select_tasks, withdraw_task};
 use crate::{
-    FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, Reply, ShardedBatch, TaskState, TaskStatus,
-    build_shard_unavailable_error,
+    FinishBatch, MAX_BATCH_TASK_COUNT, ReplayBatch, ReplayTask, Reply, ShardedBatch, Task,
+    TaskState, TaskStatus, build_shard_unavailable_error,
 };
 
 impl TaskState {
+    /// Returns the record of the unfinished task `replay` as it will be once its decided `outcome` is logged.
+    pub fn preview_finished_task(&self, replay: &ReplayTask, outcome: TaskOutcome) -> Option<Task> {
+        let mut task = self.get_task(replay.uid)?;
+        complete_task(&mut task, replay, outcome);
+        Some(task)
+    }
+
     fn is_next_batch_sharded(&self) -> bool {
         let first_uid = self.header.next_unbatched_task_uid;
         self.is_sharded() || self.get_pending_split().is_some_and(|it| it.task_uid == first_uid)
@@ -165,24 +172,7 @@ pub(super) fn finish_batch(
         record_outcome(state, task_uid, outcome.error.is_some());
         // A batch that disaster recovery has reopened may have deleted tasks.
         state.tasks.update(task_uid, |task| {
-            if let Some(patch) = &outcome.details_json {
-                task.merge_details(patch);
-            }
-            let replay = &state.replay_tasks[&task_uid];
-            let error = if replay.is_failed_by_operator {
-                Some(ApiError::new(
-                    ErrorCode::TaskFailedByOperator,
-                    format!("An operator failed task {task_uid}."),
-                ))
-            } else {
-                replay.unavailable_shard.map(build_shard_unavailable_error).or(outcome.error)
-            };
-            task.status = match (&error, task.canceled_by) {
-                (Some(_), _) => TaskStatus::Failed,
-                (None, Some(_)) => TaskStatus::Canceled,
-                (None, None) => TaskStatus::Succeeded,
-            };
-            task.error = error.map(Box::new);
+            complete_task(task, &state.replay_tasks[&task_uid], outcome);
             task.finished_at = finished_at;
             if task.is_deletion_pending {
                 deleted_uids.add(task_uid);
@@ -192,6 +182,25 @@ pub(super) fn finish_batch(
     state.delete_finished_tasks(&deleted_uids);
     state.header.last_finished_position = Some(position);
     Ok(())
+}
+
+/// Gives `task` the details, the status and the error of its `outcome`.
+fn complete_task(task: &mut Task, replay: &ReplayTask, outcome: TaskOutcome) {
+    if let Some(patch) = &outcome.details_json {
+        task.merge_details(patch);
+    }
+    let error = if replay.is_failed_by_operator {
+        let message = format!("An operator failed task {}.", replay.uid);
+        Some(ApiError::new(ErrorCode::TaskFailedByOperator, message))
+    } else {
+        replay.unavailable_shard.map(build_shard_unavailable_error).or(outcome.error)
+    };
+    task.status = match (&error, task.canceled_by) {
+        (Some(_), _) => TaskStatus::Failed,
+        (None, Some(_)) => TaskStatus::Canceled,
+        (None, None) => TaskStatus::Succeeded,
+    };
+    task.error = error.map(Box::new);
 }
 
 /// Marks the replay record as changed only if `has_failed` differs, so a success stores nothing.

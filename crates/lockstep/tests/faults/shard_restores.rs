@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use lockstep_verify::{Cluster, Method};
+use anyhow::{Context, Result, ensure};
+use lockstep_verify::{Cluster, Method, wait_until};
 use serde_json::{Value, json};
 
 use crate::catalog::*;
@@ -160,23 +160,35 @@ async fn deleted_index_returns_to_the_shard_of_a_split_after_the_backup() -> Res
 }
 
 #[tokio::test]
-#[should_panic(expected = "the archive lacks the acknowledged task")]
-async fn archive_has_a_decided_task_that_waits_for_the_lease_of_a_member() {
-    let restore_during_lease = async || -> Result<()> {
-        let mut options = create_options().with_node_count(3);
-        options.master_key = Some(MASTER_KEY.into());
-        let arguments = ["--checkpoint-interval-ms", "200", "--read-lease-ms", "120000"];
-        let mut cluster = Cluster::start(options.with_arguments(&arguments)).await?;
-        write_documents(&cluster, 0).await?;
-        let members = add_shard(&mut cluster).await?;
-        let client = cluster.get_client(0);
-        let _follower = spawn_follower(&cluster, &client.url)?;
-        wait_for_archive(&cluster).await?;
-        cluster.kill_node(members[2]);
-        let uid = client.submit_task(Method::POST, MOVED_PATH, &generate_parts(0..1)).await?;
+async fn archive_has_a_decided_task_that_waits_for_the_lease_of_a_member() -> Result<()> {
+    let mut options = create_options().with_node_count(3);
+    options.master_key = Some(MASTER_KEY.into());
+    let arguments = ["--checkpoint-interval-ms", "200", "--read-lease-ms", "120000"];
+    let mut cluster = Cluster::start(options.with_arguments(&arguments)).await?;
+    write_documents(&cluster, 0).await?;
+    let members = add_shard(&mut cluster).await?;
+    let client = cluster.get_client(0);
+    let mut follower = spawn_follower(&cluster, &client.url)?;
+    wait_for_archive(&cluster).await?;
+    cluster.kill_node(members[2]);
+    let mut uids = Vec::new();
+    for rows in [json!([{"id": ""}]), generate_parts(5000..5001)] {
+        let uid = client.submit_task(Method::POST, MOVED_PATH, &rows).await?;
         let wait =
             tokio::time::timeout(Duration::from_secs(10), wait_until_archived(&cluster, uid));
-        wait.await.context("the archive lacks the acknowledged task")?
-    };
-    restore_during_lease().await.unwrap();
+        wait.await.context("the archive lacks the acknowledged task")??;
+        uids.push(uid);
+    }
+    follower.kill().await?;
+    restore_until(&mut cluster, members[0], uids[1]).await?;
+    cluster.list_nodes().into_iter().try_for_each(|node| cluster.start_node(node))?;
+    let error = &client.wait_for_task(uids[0]).await?["error"];
+    assert_eq!(error["code"], "invalid_document_id");
+    let expected = generate_parts(5000..5001)[0].take();
+    wait_until("the restored shard has the part", async || {
+        let parts = client.get_json(&format!("{MOVED_PATH}?limit=10000")).await?;
+        ensure!(parts["results"].as_array().is_some_and(|parts| parts.contains(&expected)));
+        Ok(())
+    })
+    .await
 }
