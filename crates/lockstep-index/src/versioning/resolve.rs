@@ -51,7 +51,12 @@ impl WriteRules<'_> {
         let mut old_stamp = match (&self.versions, stored) {
             (Some(rules), Some(stored)) => rules.decode_stamp(stored.json, stored.stamp),
             (Some(rules), None) => {
-                rules.get_absent_stamp(id, |floor| self.overrides_floor(writes, floor))
+                // A filter restores no document, and the condition has the versions of a feed's rows.
+                let counts_feed_as_write = self.task_rules.raises_feed_rows()
+                    || writes.iter().any(|write| write.filter_paths.is_none());
+                rules.get_absent_stamp(id, counts_feed_as_write, |floor| {
+                    self.overrides_floor(writes, floor)
+                })
             }
             (None, _) => Stamp::from_replacement(WriteVersion::LOWEST),
         };

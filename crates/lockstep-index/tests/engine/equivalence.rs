@@ -333,9 +333,8 @@ fn rows_of_a_feed_keep_their_versions_in_rare_seeds() {
     [112, 169, 265, 289, 409].into_iter().for_each(|seed| run_seed(seed, ENGINE_VERSION, false));
 }
 
-/// The deletion changes no document, but the history of one that is already deleted cannot show that.
+/// A feed has named a document with an outdated row, between the deletion and a newer filter.
 #[test]
-#[should_panic(expected = "RemovedUpdate")]
 fn a_late_deletion_by_filter_has_the_result_of_the_model_in_seed_422() {
     run_seed(422, ENGINE_VERSION, false);
 }

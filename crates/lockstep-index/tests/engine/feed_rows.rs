@@ -276,3 +276,22 @@ fn the_same_feed_fills_an_index_whose_documents_were_all_deleted() {
         assert_eq!(read_prices(&engine), json!({ "a": 1, "b": 2 }), "{kind:?}");
     }
 }
+
+#[test]
+fn a_late_deletion_by_filter_is_refused_only_for_a_removed_row_of_a_feed() {
+    for (row_version, is_refused) in [(1, false), (4, true)] {
+        let engine = create_engine();
+        let tasks = [
+            Task::replace_documents(create_row("a", 1, 2)),
+            Task::update_documents(
+                json!([{ "id": "a", "stock": 1, "v": row_version }, { "id": "b", "v": 5 }]),
+            )
+            .into_full_feed(None, 1_000_000),
+            Task::delete_by_filter("supplier = north").with_version(6),
+        ];
+        apply_tasks(&engine, tasks);
+        let outcome = engine.apply_task(Task::delete_by_filter("supplier = north").with_version(3));
+        assert_eq!(outcome.error.is_some(), is_refused, "{outcome:?}");
+        assert_eq!(read_prices(&engine), json!({ "b": null }));
+    }
+}

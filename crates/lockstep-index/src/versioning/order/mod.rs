@@ -14,7 +14,7 @@
 //! | Updates of the dotted keys in one object | 256 keys, and six writes of each with the kind of value that they replaced. A late array fails if a newer key would lead through it |
 //! | Filters of deletions and full feeds | 4,096 of 4 MiB in total, and 65 versions of each |
 //! | A document that a filter has deleted | Its filterable and sortable values: 4 KiB that the filter reads and 4 KiB of others, for the last four such deletions. A newer deletion by id discards them. A late `PUT` that would undo the deletion fails, because the other fields are gone |
-//! | A document that a full feed has deleted | 16 KiB of the updates that followed its oldest field and of the writes that were skipped. Beyond that, no older row restores it |
+//! | A document that a full feed has deleted | 16 KiB of its fields and of the writes that were skipped. A feed with one version omits the oldest fields. Beyond that, no older row restores it |
 //!
 //! A repeated write looks like a late one, and can fail in the same way. A document that changes while
 //! `versionAttribute` is unset restarts from the value of its attribute, and a deletion then sets no

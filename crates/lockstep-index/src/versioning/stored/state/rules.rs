@@ -81,9 +81,11 @@ impl VersionRules<'_> {
 
     /// The stamp of an id without a document. It omits the floors of filtered feeds. If
     /// `is_overridden` holds for the floor of the other feeds, a filter's condition takes precedence.
+    /// With `counts_feed_as_write`, that floor counts as a write which the filter has removed.
     pub fn get_absent_stamp(
         &self,
         id: &str,
+        counts_feed_as_write: bool,
         is_overridden: impl Fn(WriteVersion) -> bool,
     ) -> Stamp {
         let feed_floor = self.state.feed_floors.iter().find(|floor| floor.filter.is_none());
@@ -102,7 +104,9 @@ impl VersionRules<'_> {
         let mut stamp = Stamp::from_replacement(version.max(feed_floor));
         stamp.history.omission = Some(omission).filter(|it| it.floor < stamp.floor);
         let Some(mut condition) = condition.filter(|_| version >= feed_floor) else { return stamp };
-        condition.newest_removed = condition.newest_removed.max(feed_floor);
+        if counts_feed_as_write {
+            condition.newest_removed = condition.newest_removed.max(feed_floor);
+        }
         stamp.history.condition = Some(condition);
         self.resolve_versions(stamp)
     }
