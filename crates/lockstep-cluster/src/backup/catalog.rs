@@ -73,6 +73,8 @@ impl BackupCatalog {
     pub const READERS_NAME: &str = "readers";
     /// In a bucket, the directory that names the unfinished uploads.
     pub const UPLOADS_NAME: &str = "uploads";
+    /// In a bucket, the record of the requests to delete files that may still arrive.
+    pub const DELETIONS_NAME: &str = "unconfirmed-deletions";
 
     /// Refuses a directory that holds anything but a backup, such as a node's data.
     pub fn check_entries(&self) -> Result<(), BackupError> {
@@ -88,6 +90,7 @@ impl BackupCatalog {
             Self::LOCK_NAME,
             Self::READERS_NAME,
             Self::UPLOADS_NAME,
+            Self::DELETIONS_NAME,
             "lost+found",
         ];
         let mut names = self.directory.store.list_entries("")?.into_iter();

@@ -9,7 +9,10 @@ use lockstep_runtime::{Disk, DiskFile, OpenMode};
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 
 use super::BackupError;
-use super::store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
+use super::store::{
+    BackupStore, ChunkVisitor, FILES_NAME, FileOutput, find_file_name, format_file_name,
+    parse_file_entry,
+};
 
 const CHUNK_BYTES: usize = 8 << 20;
 
@@ -37,6 +40,17 @@ fn default_if_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         result => result,
+    }
+}
+
+impl DiskStore {
+    fn read_verified_file(&self, name: &str, file: IndexFile) -> Result<SharedBytes, BackupError> {
+        let path = self.path.join(name);
+        let input = access_path(&path, |path| self.disk.open_file(path, OpenMode::Read))?;
+        match access_path(&path, |_| compute_file_hash(&*input))? == file.hash {
+            true => access_path(&path, |_| input.map_bytes()),
+            false => Err(BackupError::Corrupt(path.display().to_string())),
+        }
     }
 }
 
@@ -73,16 +87,13 @@ impl BackupStore for DiskStore {
     }
 
     fn has_file(&self, file: IndexFile) -> bool {
-        self.read_file(file).is_ok()
+        self.read_verified_file(&format_file_name(file), file).is_ok()
     }
 
     fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
-        let path = self.path.join(format_file_name(file));
-        let input = access_path(&path, |path| self.disk.open_file(path, OpenMode::Read))?;
-        match access_path(&path, |_| compute_file_hash(&*input))? == file.hash {
-            true => access_path(&path, |_| input.map_bytes()),
-            false => Err(BackupError::Corrupt(path.display().to_string())),
-        }
+        let is_stored =
+            |name: &str| self.disk.open_file(&self.path.join(name), OpenMode::Read).is_ok();
+        self.read_verified_file(&find_file_name(self, file, is_stored)?, file)
     }
 
     fn visit_file(&self, file: IndexFile, visit_chunk: ChunkVisitor) -> Result<(), BackupError> {
@@ -106,9 +117,10 @@ impl BackupStore for DiskStore {
     }
 
     fn remove_files(&self, hashes: &[Digest]) -> Result<(), BackupError> {
-        hashes.iter().try_for_each(|hash| {
-            let path = self.path.join(FILES_NAME).join(hash.to_string());
-            access_path(&path, |path| self.disk.remove_file(path))
+        let is_removed =
+            |entry: &String| parse_file_entry(entry).is_some_and(|it| hashes.contains(&it));
+        self.list_entries(FILES_NAME)?.into_iter().filter(is_removed).try_for_each(|entry| {
+            access_path(&self.path.join(FILES_NAME).join(entry), |path| self.disk.remove_file(path))
         })
     }
 }

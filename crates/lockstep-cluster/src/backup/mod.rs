@@ -57,7 +57,9 @@ pub use repetition::{RepeatedTask, ReplayRequest, ReplayStep, redirect_operation
 pub use restore_plan::RestorePlan;
 pub use shard_checkpoints::ShardCheckpoints;
 pub use source::BackupSource;
-pub use store::{BackupStore, ChunkVisitor, FILES_NAME, FileOutput, format_file_name};
+pub use store::{
+    BackupStore, ChunkVisitor, FILES_NAME, FileOutput, find_file_name, format_file_name,
+};
 pub use timeline::{IndexSelection, Timeline};
 pub use unfinished_tasks::UnfinishedTaskWriter;
 

@@ -7,6 +7,7 @@ use lockstep_types::{BatchUid, Digest};
 use super::BackupError;
 use super::catalog::{ARCHIVE_NAME, BackupCatalog, format_record_name};
 use super::format::{ArchivedTask, Generation};
+use super::store::parse_file_entry;
 
 /// The caller removes the generations, then the archive files, and then the unused files, so that an
 /// interruption leaves every remaining generation whole.
@@ -67,7 +68,8 @@ impl BackupCatalog {
     /// Returns the entries of the subdirectory `name` that are named by a hash.
     pub fn list_hashes(&self, name: &str) -> Result<Vec<Digest>, BackupError> {
         let names = self.directory.store.list_entries(name)?;
-        let hashes = names.iter().filter_map(|name| blake3::Hash::from_hex(name).ok());
-        Ok(hashes.map(|hash| Digest(hash.into())).collect())
+        let mut hashes = Vec::from_iter(names.iter().filter_map(|name| parse_file_entry(name)));
+        hashes.dedup();
+        Ok(hashes)
     }
 }

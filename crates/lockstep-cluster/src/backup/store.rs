@@ -60,6 +60,27 @@ pub trait FileOutput {
     fn finish_file(self: Box<Self>) -> Result<(), BackupError>;
 }
 
+/// Returns the hash of an entry of [`FILES_NAME`]. In a bucket, it may have a suffix such as `.1`.
+pub fn parse_file_entry(entry: &str) -> Option<Digest> {
+    let hash = blake3::Hash::from_hex(entry.split('.').next()?).ok()?;
+    Some(Digest(hash.into()))
+}
+
+/// Returns the name of `file`, which has a suffix if `is_stored` fails for the usual one.
+pub fn find_file_name(
+    store: &dyn BackupStore,
+    file: IndexFile,
+    is_stored: impl FnOnce(&str) -> bool,
+) -> Result<String, BackupError> {
+    let name = format_file_name(file);
+    if is_stored(&name) {
+        return Ok(name);
+    }
+    let mut entries = store.list_entries(FILES_NAME)?.into_iter();
+    let entry = entries.rfind(|entry| parse_file_entry(entry) == Some(file.hash));
+    Ok(entry.map_or(name, |entry| format!("{FILES_NAME}/{entry}")))
+}
+
 pub fn format_file_name(file: IndexFile) -> String {
     format!("{FILES_NAME}/{}", file.hash)
 }

@@ -420,33 +420,29 @@ async fn upload_that_takes_over_30_seconds_is_sent_once() -> Result<()> {
 
 #[tokio::test]
 #[ignore = "needs SeaweedFS"]
-#[should_panic(expected = "is missing")]
-async fn late_deletion_spares_a_file_that_was_uploaded_again() {
-    let restore_after_late_deletion = async || -> Result<()> {
-        let server = start_s3_server().await?;
-        let mut cluster = server.start_cluster("200").await?;
-        let client = cluster.get_client(0);
-        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
-        wait_for_archive(&cluster).await?;
-        add_padded_part(&client, 100_000).await?;
-        wait_for_archive(&cluster).await?;
-        follower.kill().await?;
-        // The next run begins another archive file, so that the first can be deleted.
-        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
-        wait_for_archive(&cluster).await?;
-        follower.kill().await?;
-        server.link.delays_deletion.store(true, SeqCst);
-        server.spawn_backup(&client.url, &["--keep-generations", "1"])?.wait().await?;
+async fn late_deletion_spares_a_file_that_was_uploaded_again() -> Result<()> {
+    let server = start_s3_server().await?;
+    let mut cluster = server.start_cluster("200").await?;
+    let client = cluster.get_client(0);
+    let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+    wait_for_archive(&cluster).await?;
+    add_padded_part(&client, 100_000).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    // The next run begins another archive file, so that the first can be deleted.
+    let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    server.link.delays_deletion.store(true, SeqCst);
+    server.spawn_backup(&client.url, &["--keep-generations", "1"])?.wait().await?;
 
-        let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
-        add_padded_part(&client, 100_000).await?;
-        wait_for_archive(&cluster).await?;
-        follower.kill().await?;
-        let (address, request) = server.link.delayed_deletion.get().context("no deletion")?;
-        let mut connection = TcpStream::connect(address).await?;
-        connection.write_all(request).await?;
-        connection.read_u8().await?;
-        restore_cluster(&mut cluster, &[]).await
-    };
-    restore_after_late_deletion().await.unwrap();
+    let mut follower = server.spawn_backup(&client.url, &["--follow"])?;
+    add_padded_part(&client, 100_000).await?;
+    wait_for_archive(&cluster).await?;
+    follower.kill().await?;
+    let (address, request) = server.link.delayed_deletion.get().context("no deletion")?;
+    let mut connection = TcpStream::connect(address).await?;
+    connection.write_all(request).await?;
+    connection.read_u8().await?;
+    restore_cluster(&mut cluster, &[]).await
 }

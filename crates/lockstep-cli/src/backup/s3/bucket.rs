@@ -48,6 +48,8 @@ pub struct Object {
 pub struct Bucket {
     /// For requests without a large body. Each fails after [`RESPONSE_TIMEOUT`] without progress.
     pub client: AmazonS3,
+    /// Like `client`, without retries. Its success shows that no attempt is still under way.
+    pub single_attempt_client: AmazonS3,
     /// Has no read timeout, because that would include the time to send the body.
     upload_client: AmazonS3,
     upload_timeout: Arc<UploadTimeout>,
@@ -66,10 +68,19 @@ impl Bucket {
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), TOTAL_TIMEOUT);
         let upload_client = builder.clone().build()?;
         let read_timeout = format!("{}s", RESPONSE_TIMEOUT.as_secs());
-        let client = builder
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout)
-            .build()?;
-        Ok(Self { client, upload_client, upload_timeout: Arc::default(), prefix, url })
+        let builder = builder
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
+        let client = builder.clone().build()?;
+        let single_attempt_client =
+            builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build()?;
+        Ok(Self {
+            client,
+            single_attempt_client,
+            upload_client,
+            upload_timeout: Arc::default(),
+            prefix,
+            url,
+        })
     }
 
     pub fn format_url(&self, name: &str) -> String {
@@ -198,10 +209,16 @@ impl Bucket {
     }
 
     /// Removes the objects `names` directly below `parent`, many with each request.
-    pub fn remove_objects(&self, parent: &str, names: Vec<String>) -> Result<(), BackupError> {
-        self.run_request(parent, async |bucket, parent| {
+    pub fn remove_objects(
+        &self,
+        client: &AmazonS3,
+        parent: &str,
+        names: Vec<String>,
+    ) -> Result<(), BackupError> {
+        let client = client.clone();
+        self.run_request(parent, async move |_, parent| {
             let paths = futures::stream::iter(names).map(move |name| Ok(parent.clone().join(name)));
-            bucket.client.delete_stream(paths.boxed()).map_ok(drop).try_collect().await
+            client.delete_stream(paths.boxed()).map_ok(drop).try_collect().await
         })
     }
 }

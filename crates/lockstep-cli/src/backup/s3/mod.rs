@@ -1,6 +1,7 @@
 //! Backups in an S3 bucket.
 
 mod bucket;
+mod deletions;
 mod locks;
 mod store;
 mod upload;

@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex};
 
 use lockstep_cluster::backup::{
     ARCHIVE_NAME, BackupError, BackupStore, ChunkVisitor, FILES_NAME, FileOutput,
-    LAST_RESTORE_NAME, UNFINISHED_TASKS_NAME, format_file_name,
+    LAST_RESTORE_NAME, UNFINISHED_TASKS_NAME, find_file_name,
 };
 use lockstep_types::{Digest, IndexFile, SharedBytes};
 use object_store::ObjectStoreExt;
 
 use super::bucket::{Bucket, Object, wait_for_request};
+use super::deletions::UnconfirmedDeletions;
 use super::locks::WriterLease;
 use super::upload::{Upload, abort_uploads};
 
@@ -86,8 +87,44 @@ impl BucketStore {
         Ok(object)
     }
 
-    fn read_size(&self, file: IndexFile) -> Result<u64, BackupError> {
-        Ok(self.bucket.read_metadata(&format_file_name(file))?.size)
+    fn read_size(&self, name: &str) -> Result<u64, BackupError> {
+        Ok(self.bucket.read_metadata(name)?.size)
+    }
+
+    /// Reads the object `name`, and verifies that it is `file`.
+    fn visit_object(
+        &self,
+        name: &str,
+        file: IndexFile,
+        visit_chunk: ChunkVisitor,
+    ) -> Result<(), BackupError> {
+        let mut new_requests = (0..file.size_bytes).step_by(RANGE_BYTES as usize).map(|start| {
+            let range = start..file.size_bytes.min(start + RANGE_BYTES);
+            self.bucket.start_request(name, async |bucket, path| {
+                bucket.client.get_range(&path, range).await
+            })
+        });
+        let mut requests =
+            VecDeque::from_iter(new_requests.by_ref().take(MAX_CONCURRENT_RANGE_COUNT));
+        let mut hasher = blake3::Hasher::new();
+        while let Some(request) = requests.pop_front() {
+            // A range after the end of a truncated object is an error of the request.
+            let chunk = wait_for_request(request).map_err(|error| {
+                let is_truncated = self.read_size(name).is_ok_and(|size| size < file.size_bytes);
+                if is_truncated {
+                    BackupError::Corrupt(self.bucket.format_url(name))
+                } else {
+                    error
+                }
+            })?;
+            requests.extend(new_requests.next());
+            hasher.update(&chunk);
+            if requests.is_empty() && hasher.finalize() != file.hash.0 {
+                return Err(BackupError::Corrupt(self.bucket.format_url(name)));
+            }
+            visit_chunk(&chunk)?;
+        }
+        Ok(())
     }
 
     /// Whether reads of `name` are repeated often enough to be cached.
@@ -150,8 +187,10 @@ impl BackupStore for BucketStore {
     }
 
     fn has_file(&self, file: IndexFile) -> bool {
-        self.read_size(file).is_ok_and(|size_bytes| size_bytes == file.size_bytes)
-            && self.visit_file(file, &mut |_| Ok(())).is_ok()
+        let Ok(deletions) = UnconfirmedDeletions::read(self) else { return false };
+        let name = deletions.format_safe_name(file.hash);
+        self.read_size(&name).is_ok_and(|size_bytes| size_bytes == file.size_bytes)
+            && self.visit_object(&name, file, &mut |_| Ok(())).is_ok()
     }
 
     fn read_file(&self, file: IndexFile) -> Result<SharedBytes, BackupError> {
@@ -164,34 +203,8 @@ impl BackupStore for BucketStore {
     }
 
     fn visit_file(&self, file: IndexFile, visit_chunk: ChunkVisitor) -> Result<(), BackupError> {
-        let name = format_file_name(file);
-        let mut new_requests = (0..file.size_bytes).step_by(RANGE_BYTES as usize).map(|start| {
-            let range = start..file.size_bytes.min(start + RANGE_BYTES);
-            self.bucket.start_request(&name, async |bucket, path| {
-                bucket.client.get_range(&path, range).await
-            })
-        });
-        let mut requests =
-            VecDeque::from_iter(new_requests.by_ref().take(MAX_CONCURRENT_RANGE_COUNT));
-        let mut hasher = blake3::Hasher::new();
-        while let Some(request) = requests.pop_front() {
-            // A range after the end of a truncated object is an error of the request.
-            let chunk = wait_for_request(request).map_err(|error| {
-                let is_truncated = self.read_size(file).is_ok_and(|size| size < file.size_bytes);
-                if is_truncated {
-                    BackupError::Corrupt(self.bucket.format_url(&name))
-                } else {
-                    error
-                }
-            })?;
-            requests.extend(new_requests.next());
-            hasher.update(&chunk);
-            if requests.is_empty() && hasher.finalize() != file.hash.0 {
-                return Err(BackupError::Corrupt(self.bucket.format_url(&name)));
-            }
-            visit_chunk(&chunk)?;
-        }
-        Ok(())
+        let name = find_file_name(self, file, |name| self.read_size(name).is_ok())?;
+        self.visit_object(&name, file, visit_chunk)
     }
 
     fn create_file(
@@ -199,16 +212,17 @@ impl BackupStore for BucketStore {
         file: IndexFile,
         _: &str,
     ) -> Result<Box<dyn FileOutput + '_>, BackupError> {
-        Ok(Box::new(Upload::start_upload(&self.bucket, file)?))
+        let name = UnconfirmedDeletions::read(self)?.format_safe_name(file.hash);
+        Ok(Box::new(Upload::start_upload(&self.bucket, file, name)?))
     }
 
     fn remove_files(&self, hashes: &[Digest]) -> Result<(), BackupError> {
         self.check_lease()?;
-        self.bucket.remove_objects(FILES_NAME, hashes.iter().map(Digest::to_string).collect())
+        UnconfirmedDeletions::read(self)?.remove_files(self, &self.bucket, hashes)
     }
 
     fn abort_uploads(&self, hashes: &[Digest]) -> Result<(), BackupError> {
         self.check_lease()?;
-        abort_uploads(&self.bucket, hashes)
+        abort_uploads(&self.bucket, &UnconfirmedDeletions::read(self)?, hashes)
     }
 }

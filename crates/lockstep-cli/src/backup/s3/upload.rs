@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 
 use bytes::Bytes;
-use lockstep_cluster::backup::{BackupCatalog, BackupError, FILES_NAME, FileOutput};
+use lockstep_cluster::backup::{BackupCatalog, BackupError, FileOutput};
 use lockstep_types::{Digest, IndexFile};
 use object_store::multipart::{MultipartStore, PartId};
 use serde::{Deserialize, Serialize};
 
 use super::bucket::{Bucket, Request, wait_for_request};
+use super::deletions::UnconfirmedDeletions;
 
 const MIN_PART_BYTES: u64 = 8 << 20;
 /// The limit of S3.
@@ -53,12 +54,16 @@ fn read_progress(bucket: &Bucket, name: &str) -> Result<Option<Progress>, Backup
 }
 
 /// Releases the parts of the unfinished uploads `hashes`, for which the server charges.
-pub fn abort_uploads(bucket: &Bucket, hashes: &[Digest]) -> Result<(), BackupError> {
+pub fn abort_uploads(
+    bucket: &Bucket,
+    deletions: &UnconfirmedDeletions,
+    hashes: &[Digest],
+) -> Result<(), BackupError> {
     for hash in hashes {
         let name = format!("{UPLOADS_NAME}/{hash}");
         if let Some(Progress { upload_id, .. }) = read_progress(bucket, &name)? {
             let result = bucket
-                .run_request(&format!("{FILES_NAME}/{hash}"), async move |bucket, path| {
+                .run_request(&deletions.format_safe_name(*hash), async move |bucket, path| {
                     bucket.client.abort_multipart(&path, &upload_id).await
                 });
             if !is_missing(&result) {
@@ -71,11 +76,15 @@ pub fn abort_uploads(bucket: &Bucket, hashes: &[Digest]) -> Result<(), BackupErr
 }
 
 impl<'a> Upload<'a> {
-    pub fn start_upload(bucket: &'a Bucket, file: IndexFile) -> Result<Self, BackupError> {
+    pub fn start_upload(
+        bucket: &'a Bucket,
+        file: IndexFile,
+        file_name: String,
+    ) -> Result<Self, BackupError> {
         let part_bytes = MIN_PART_BYTES.max(file.size_bytes.div_ceil(MAX_PART_COUNT));
         let mut upload = Self {
             bucket,
-            file_name: format!("{FILES_NAME}/{}", file.hash),
+            file_name,
             progress_name: format!("{UPLOADS_NAME}/{}", file.hash),
             part_bytes: part_bytes as usize,
             buffer: Vec::with_capacity(part_bytes.min(file.size_bytes) as usize),
