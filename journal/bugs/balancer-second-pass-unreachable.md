@@ -30,3 +30,6 @@ The CPU time of the new rules was not measured.
 **Still open.** While 32 passes wait, a write on a reused connection gets no response if its node fails, as in
 0.4.0. `writes_at_maxconn_get_500_when_their_node_fails` is expected to fail. With a `maxconn` of at most 32, writes
 can still hold every connection.
+
+Two designs were considered since, and neither was built. Answering 307 with `Connection: close` in place of the direct write is safe, but a client that follows no redirect gets no
+202. Redispatching a failed write to an unreachable server would yield an error reply without a second pass, but only for a request that fits the buffer, and needs a fourth list of addresses.

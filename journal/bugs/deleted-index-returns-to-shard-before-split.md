@@ -9,4 +9,5 @@ split, deleted the catalog and restored it with `--until-task`. Searches with pr
 
 **Test.** `deleted_index_returns_to_the_shard_of_a_split_after_the_backup`.
 
-**Cost.** One more request for a deleted index. A split that was deleted from the task history is still missed.
+**Cost.** One more request for a deleted index. A split that was deleted from the task history is still missed:
+`deleted_index_follows_a_split_that_was_deleted_from_the_task_history` is expected to fail.

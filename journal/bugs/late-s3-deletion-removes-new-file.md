@@ -14,6 +14,6 @@ and a copy of the bucket in a directory restores too.
 **Rejected.** A conditional DELETE cannot tell two uploads of the same bytes apart, because they have the same tag. Waiting until the request's signature has expired would stop the archive
 for minutes. A new name for every upload would need a listing for each read.
 
-**Test.** `late_deletion_spares_a_file_that_was_uploaded_again`.
+**Tests.** `late_deletion_spares_a_file_that_was_uploaded_again` and `files_with_a_suffix_are_restored_and_pruned`.
 
 **Cost.** Two small writes for each 256 deleted files, and one HEAD for each file that a restore reads. The record keeps about 70 bytes for each file of an unconfirmed request.

@@ -729,3 +729,12 @@ test("expected to fail: no read sees part of a transaction", async (context) => 
   const checkAtomicity = () => assert.equal(Math.max(...counts), 100, "a part has two documents");
   assert.throws(checkAtomicity, /a part has two documents/);
 });
+
+test("expected to fail: another client's upload is repaired", async (context) => {
+  const fixture = await Fixture.createLoaded(context, PARTS_SQL);
+  await cluster.runTask("PUT", "/indexes/parts/documents", [{ id: 1, price: 99 }]);
+  await fixture.runSql("UPDATE parts SET price = 11 WHERE id = 2");
+  await fixture.postgresql.waitForSlot("parts");
+  const { price } = (await readDocuments(cluster.url, "parts")).find(({ id }) => id === 1);
+  assert.throws(() => assert.equal(price, 10, "the upload remains"), /the upload remains/);
+});

@@ -63,6 +63,30 @@ pub fn list_files(cluster: &Cluster) -> Result<BTreeSet<PathBuf>> {
     Ok(entries.flatten().map(|entry| entry.path()).collect())
 }
 
+/// As in a copy of a bucket whose files were uploaded again after unconfirmed deletions.
+#[tokio::test]
+async fn files_with_a_suffix_are_restored_and_pruned() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(0..100)).await?;
+    take_backup(&cluster, 0).await?;
+    let unused_path = Path::new(&path).join(format!("files/{}.2", "0".repeat(64)));
+    fs::write(&unused_path, "")?;
+    client.run_task(Method::POST, DOCUMENTS_PATH, &generate_parts(100..200)).await?;
+    cluster
+        .run_command(&["backup", &path, "--url", &client.url, "--keep-generations", "1"])
+        .await?;
+    assert!(!unused_path.exists());
+    for file_path in list_files(&cluster)? {
+        fs::rename(&file_path, file_path.with_extension("1"))?;
+    }
+    cluster.wipe_disk(0)?;
+    run_on_data_directory(&cluster, 0, &["restore", &path]).await?;
+    cluster.verify_convergence().await?;
+    assert_eq!(read_ids(&client).await?, Vec::from_iter(0..200));
+    Ok(())
+}
+
 /// Restores with `flags` while the file `path` is damaged, and returns the output and the ids.
 async fn restore_with_damage(
     cluster: &mut Cluster,

@@ -160,6 +160,41 @@ async fn deleted_index_returns_to_the_shard_of_a_split_after_the_backup() -> Res
 }
 
 #[tokio::test]
+#[should_panic(expected = "the index misses the split")]
+async fn deleted_index_follows_a_split_that_was_deleted_from_the_task_history() {
+    let restore_index = async || -> Result<Value> {
+        let mut cluster = start_cluster(3).await?;
+        let uid = write_documents(&cluster, 0).await?.to_string();
+        take_backup(&cluster, 0).await?;
+        add_shard(&mut cluster).await?;
+        let (client, path) = (cluster.get_client(0), get_backup_path(&cluster));
+        for route in ["/indexes/moved", "/tasks?types=networkTopologyChange"] {
+            client.run_task(Method::DELETE, route, &json!({})).await?;
+        }
+        let command = ["restore-index", &path, "--url", &client.url, "--until-task", &uid];
+        cluster.run_command(&[&command[..], &["--index", "moved"]].concat()).await?;
+        Ok(client.get_json("/indexes/moved/stats").await?["shards"].take())
+    };
+    assert_eq!(restore_index().await.unwrap(), json!([1]), "the index misses the split");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the shards end with different tasks")]
+async fn restore_is_refused_if_another_shard_was_restored_from_an_earlier_copy() {
+    let restore_shards = async || -> Result<bool> {
+        let (cluster, members) = start_sharded_cluster().await?;
+        take_backup(&cluster, 0).await?;
+        restore_copy(&cluster, &cluster.get_name(0), &[]).await?;
+        // A restore from a copy or a read-only mount leaves no record in the backup.
+        fs::remove_file(format!("{}/last-restore", get_backup_path(&cluster)))?;
+        write_documents(&cluster, 400).await?;
+        take_backup(&cluster, 0).await?;
+        Ok(restore_copy(&cluster, &cluster.get_name(members[0]), &[]).await.is_err())
+    };
+    assert!(restore_shards().await.unwrap(), "the shards end with different tasks");
+}
+
+#[tokio::test]
 async fn archive_has_a_decided_task_that_waits_for_the_lease_of_a_member() -> Result<()> {
     let mut options = create_options().with_node_count(3);
     options.master_key = Some(MASTER_KEY.into());
