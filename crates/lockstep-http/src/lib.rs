@@ -4,6 +4,7 @@
 //! authorizes it, and the handlers use `read` for index reads and `write` for tasks.
 
 mod admission;
+mod affinity;
 mod auth;
 mod barrier;
 mod changes;

@@ -2,6 +2,7 @@
 //!
 //! - A search needs a permit of its tenant token, of its key and of the node, in that order. The
 //!   first two have fewer permits, so other clients always find one soon.
+//! - A search that ends passes its permits to a similar one that waits (`affinity.rs`).
 //! - A queue above its limit defers new searches. If it stays there, it refuses them at once.
 //! - Refusals shrink that limit, because a long queue adds only latency, and idle cores restore it.
 //! - Each admission allows a few immediate refusals, so retries cannot take the CPU from searches.
@@ -10,6 +11,7 @@ mod disconnects;
 pub(crate) mod parse_budget;
 mod queue;
 mod search_rate;
+mod semaphore;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -28,10 +30,12 @@ use tokio::time::{Instant, timeout};
 
 use self::disconnects::{DisconnectMonitor, MonitoredSearch};
 use self::queue::{WaitGuard, WaitQueue};
+use self::semaphore::{Permits, SearchSemaphore};
 pub(crate) use self::usage::{Resource, Usage, UsageGuard, get_key_share};
 use crate::HttpConfig;
+use crate::affinity::{Affinity, QueueTicket};
 use crate::config::PAGING_CONCURRENCY_FACTOR;
-use crate::executor::yield_to_io;
+use crate::executor::{wait_with_ticket, yield_to_io};
 use crate::response::{ApiResult, api_error};
 
 /// How long a search may wait for a permit.
@@ -56,7 +60,7 @@ pub(crate) struct Sender<'a> {
 
 /// The permission to block the current worker thread with one search.
 pub(crate) struct SearchPermit<'a> {
-    _permits: [Option<SemaphorePermit<'a>>; 3],
+    _permits: [Option<Permits<'a>>; 3],
     disconnects: &'a DisconnectMonitor,
     monitored_search: Option<MonitoredSearch<'a>>,
 }
@@ -81,7 +85,7 @@ impl AsRef<[u8]> for LargeResponse {
 
 pub(crate) struct SearchAdmission {
     /// Every semaphore has `PAGING_CONCURRENCY_FACTOR` permits for each search that it allows.
-    permits: Semaphore,
+    permits: SearchSemaphore,
     max_search_count: usize,
     is_paging: Arc<AtomicBool>,
     admitted_count: AtomicU64,
@@ -114,23 +118,36 @@ impl SearchAdmission {
         sender: Sender<'a>,
         has_waited: bool,
     ) -> ApiResult<SearchPermit<'a>> {
+        self.acquire_permit_with_affinity(sender, has_waited, None).await
+    }
+
+    /// While it waits, a search with an `affinity` may pass others that have one, and be passed.
+    pub(crate) async fn acquire_permit_with_affinity<'a>(
+        &'a self,
+        sender: Sender<'a>,
+        has_waited: bool,
+        affinity: Option<Affinity>,
+    ) -> ApiResult<SearchPermit<'a>> {
         // By default there are two permits per core, so a core is idle.
-        if self.permits.available_permits() > self.max_search_count * PAGING_CONCURRENCY_FACTOR / 2
-        {
+        let available_count = self.permits.count_available_permits();
+        if available_count > self.max_search_count * PAGING_CONCURRENCY_FACTOR / 2 {
             self.queue.double_limit();
         }
         let permit_count = self.get_permits_per_search();
         let mut permits = [const { None }; 3];
-        let (mut wait_guard, mut deadline) = (None, None);
+        let (mut wait_guard, mut wait_start) = (None, None);
         for (permit, semaphore) in permits.iter_mut().zip(self.list_semaphores(sender)) {
             let Some(semaphore) = semaphore else { continue };
-            *permit = semaphore.try_acquire_many(permit_count).ok();
+            *permit = semaphore.try_acquire_permits(permit_count, affinity);
             if permit.is_none() {
                 if wait_guard.is_none() && !has_waited {
                     wait_guard.insert(self.enter_queue(sender)?).wait_until_resumed().await;
                 }
-                let deadline = *deadline.get_or_insert_with(|| Instant::now() + MAX_WAIT_DURATION);
-                *permit = Some(wait_for_permits(semaphore, permit_count, deadline).await?);
+                let arrival_time = *wait_start.get_or_insert_with(Instant::now);
+                let ticket = affinity.map(|affinity| QueueTicket { affinity, arrival_time });
+                let grant =
+                    wait_with_ticket(ticket, semaphore.acquire_permits(permit_count, ticket));
+                *permit = Some(wait_until_deadline(grant, arrival_time + MAX_WAIT_DURATION).await?);
             }
         }
         drop(wait_guard);
@@ -149,15 +166,15 @@ impl SearchAdmission {
         })
     }
 
-    fn get_permits_per_search(&self) -> u32 {
-        if self.is_paging.load(Relaxed) { 1 } else { PAGING_CONCURRENCY_FACTOR as u32 }
+    fn get_permits_per_search(&self) -> usize {
+        if self.is_paging.load(Relaxed) { 1 } else { PAGING_CONCURRENCY_FACTOR }
     }
 
     fn get_token_usage(&self, sender: Sender<'_>) -> Option<&Usage> {
         sender.token_hash.map(|hash| &self.token_usages[hash as usize % TOKEN_BUCKET_COUNT])
     }
 
-    fn list_semaphores<'a>(&'a self, sender: Sender<'a>) -> [Option<&'a Semaphore>; 3] {
+    fn list_semaphores<'a>(&'a self, sender: Sender<'a>) -> [Option<&'a SearchSemaphore>; 3] {
         let key_share = get_key_share(self.max_search_count);
         let get_permits = |usage: Option<&'a Usage>, count| {
             usage.map(|usage| usage.search_permits.get_or_init(|| create_semaphore(count)))
@@ -172,9 +189,8 @@ impl SearchAdmission {
     /// Refuses a search that the queue would refuse, before it is parsed.
     pub(crate) fn check_capacity(&self, sender: Sender<'_>) -> ApiResult<()> {
         let semaphores = self.list_semaphores(sender);
-        let permit_count = self.get_permits_per_search() as usize;
-        if semaphores.iter().flatten().any(|semaphore| semaphore.available_permits() < permit_count)
-        {
+        let permit_count = self.get_permits_per_search();
+        if semaphores.iter().flatten().any(|it| it.count_available_permits() < permit_count) {
             self.enter_queue(sender)?;
         }
         Ok(())
@@ -228,8 +244,8 @@ impl SearchAdmission {
     }
 }
 
-fn create_semaphore(search_count: usize) -> Semaphore {
-    Semaphore::new(search_count * PAGING_CONCURRENCY_FACTOR)
+fn create_semaphore(search_count: usize) -> SearchSemaphore {
+    SearchSemaphore::new(search_count * PAGING_CONCURRENCY_FACTOR)
 }
 
 async fn wait_for_permits(

@@ -3,6 +3,7 @@ use futures::future::join_all;
 
 use super::queue::{MAX_BURST_DURATION, MAX_BURST_FACTOR, MAX_DEFERRAL, SHEDDING_DIVISOR};
 use super::*;
+use crate::affinity::tests::create_affinity;
 
 fn start_admission(permit_count: usize, max_waiting_searches: usize) -> SearchAdmission {
     let config = HttpConfig {
@@ -136,6 +137,22 @@ async fn one_sender_takes_neither_every_permit_nor_the_whole_queue() {
         assert_eq!(count_served(&admission, other, false, 6).await, 5);
         assert_eq!(started_at.elapsed(), Duration::from_millis(5));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_permit_passes_to_a_similar_search_unless_an_earlier_one_is_much_older() {
+    let (admission, order) = (start_admission(1, 64), std::cell::RefCell::new(Vec::new()));
+    let searches = [("a", 0), ("b", 1), ("a", 2), ("b", 3), ("a", 4), ("a", 15), ("b", 16)];
+    let execute_search = async |(index_uid, arrival_ms)| {
+        tokio::time::sleep(Duration::from_millis(arrival_ms)).await;
+        let affinity = Some(create_affinity(index_uid, "{}"));
+        let _permit =
+            admission.acquire_permit_with_affinity(Sender::default(), false, affinity).await;
+        order.borrow_mut().push(arrival_ms);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    };
+    join_all(searches.map(execute_search)).await;
+    assert_eq!(order.into_inner(), [0, 2, 4, 1, 3, 16, 15]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use tokio::sync::Semaphore;
 
 use super::search_rate::Allowances;
+use super::semaphore::SearchSemaphore;
 
 #[derive(Clone, Copy, strum::EnumCount)]
 pub(crate) enum Resource {
@@ -25,7 +26,7 @@ pub(crate) struct Usage {
     pub(super) waiting_search_count: AtomicUsize,
     /// When the search queue last refused this sender.
     pub(super) refused_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
-    pub(super) search_permits: OnceLock<Semaphore>,
+    pub(super) search_permits: OnceLock<SearchSemaphore>,
     pub(super) parse_permits: OnceLock<Semaphore>,
 }
 

@@ -6,7 +6,8 @@
 //!
 //! - One worker per core is active. Each millisecond, one of them polls the I/O driver and every ready
 //!   task between two searches, so requests are read, queued and refused without a context switch.
-//! - All workers share FIFO queues, so no task waits behind one particular search.
+//! - All workers share the queues, so no task waits behind one particular search. Among searches that
+//!   have waited, a worker prefers those that resemble its last one.
 //! - A watchdog activates a spare worker for each one that is stalled in a slow poll, and more
 //!   while searches wait for pages of the index to be read from disk.
 //! - A core that a background job holds has no active worker.
@@ -35,14 +36,17 @@ use tokio::runtime::{Handle, Runtime};
 use self::demand::CoreDemand;
 use self::paging::PagingMonitor;
 use self::queues::{CURRENT_POLL, CurrentPoll, Stage, TaskQueues, TaskStage};
-pub(crate) use self::queues::{wait_for_turn, yield_to_io, yield_to_searches};
+pub(crate) use self::queues::{wait_for_turn, wait_with_ticket, yield_to_io, yield_to_searches};
 use crate::HttpConfig;
+use crate::affinity::QueueTicket;
 use crate::config::PAGING_CONCURRENCY_FACTOR;
 
 /// Workers beyond the search permits, for I/O and for slow handlers that take no permit.
 const EXTRA_WORKER_COUNT: usize = 16;
 /// While searches are queued, requests are read and responses written in batches this far apart.
 const DRIVER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The worker of the last batch has the HTTP code in its caches, so the others wait this long for it.
+const BATCH_TAKEOVER_DELAY: Duration = Duration::from_micros(500);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(2);
 /// A worker is stalled once its poll spans this many watchdog ticks.
 const STALL_TICK_COUNT: u64 = 2;
@@ -71,6 +75,8 @@ struct State {
     /// Set by every poll of the driver and cleared by every tick.
     has_polled_driver: bool,
     driver_poll_time: Option<Instant>,
+    /// The worker that last started a batch while searches were queued.
+    batch_worker_index: usize,
     tick: u64,
 }
 
@@ -98,7 +104,7 @@ struct Scheduler {
 }
 
 impl Scheduler {
-    fn enqueue_task(&self, task: Runnable, stage: Stage) {
+    fn enqueue_task(&self, task: Runnable, stage: (Stage, Option<QueueTicket>)) {
         let mut state = self.state.lock();
         state.queues.push_task(task, stage);
         // Every other active worker examines the queues after its current poll.
@@ -199,7 +205,7 @@ impl Scheduler {
         lockstep_allocator::enable_block_cache();
         let _context = self.runtime.enter();
         self.placements[worker_index].get_or_init(ThreadPlacement::for_current_thread);
-        let mut state = self.state.lock();
+        let (mut state, mut last_affinity) = (self.state.lock(), None);
         loop {
             // Neither condition can deactivate the last active worker.
             if state.count_active_workers() > self.get_worker_limit(&state)
@@ -211,8 +217,10 @@ impl Scheduler {
             if state.queues.count_tasks() > 0 && state.demand.record_backlog(now) {
                 self.report_load(&mut state);
             }
-            let is_batch_due =
-                state.driver_poll_time.is_none_or(|time| now >= time + DRIVER_POLL_INTERVAL);
+            let is_batch_worker = state.batch_worker_index == worker_index;
+            let interval =
+                DRIVER_POLL_INTERVAL + BATCH_TAKEOVER_DELAY * u32::from(!is_batch_worker);
+            let is_batch_due = state.driver_poll_time.is_none_or(|time| now >= time + interval);
             if is_batch_due || state.queues.blocking.is_empty() {
                 state.queues.release_finished_tasks();
             }
@@ -220,13 +228,17 @@ impl Scheduler {
             if !state.is_driver_taken && state.queues.count_tasks() == 0 {
                 self.wait_for_task(&mut state, worker_index);
             } else if starts_batch {
+                state.batch_worker_index = worker_index;
                 self.poll_driver(&mut state, false);
             }
             let is_batch_running = state.is_driver_taken || state.batching_count > 0;
             if starts_batch || !is_batch_running || state.queues.blocking.is_empty() {
                 self.poll_ready_tasks(&mut state, worker_index);
             }
-            if let Some(task) = state.queues.blocking.pop_front() {
+            if let Some((task, affinity)) =
+                state.queues.blocking.pop_item_if(last_affinity, |_| true)
+            {
+                last_affinity = affinity;
                 self.poll_task(&mut state, worker_index, task, true);
             }
         }
@@ -275,7 +287,12 @@ impl Scheduler {
             self.wake_worker(state);
         }
         let has_backlog = !state.queues.blocking.is_empty();
-        CURRENT_POLL.set(Some(CurrentPoll { may_block, has_backlog, next_stage: Stage::Ready }));
+        CURRENT_POLL.set(Some(CurrentPoll {
+            may_block,
+            has_backlog,
+            next_stage: Stage::Ready,
+            ticket: None,
+        }));
         MutexGuard::unlocked(state, || {
             self.placements[worker_index].wait().claim_cpu();
             task.run()

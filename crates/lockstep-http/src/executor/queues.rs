@@ -8,15 +8,18 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::Poll;
 
 use async_task::Runnable;
+use parking_lot::Mutex;
+
+use crate::affinity::{AffinityQueue, QueueTicket};
 
 /// What a task does in its next poll.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default)]
 pub(super) enum Stage {
     /// Reads, parses or writes, for a few microseconds.
+    #[default]
     Ready,
     /// Blocks its worker with a search.
     Blocking,
@@ -26,19 +29,19 @@ pub(super) enum Stage {
 
 /// The stage in which a task is queued when it is next woken.
 #[derive(Default)]
-pub(super) struct TaskStage(AtomicU8);
+pub(super) struct TaskStage(Mutex<(Stage, Option<QueueTicket>)>);
 
 impl TaskStage {
-    pub fn get_stage(&self) -> Stage {
-        [Stage::Ready, Stage::Blocking, Stage::Finished][usize::from(self.0.load(Relaxed))]
+    pub fn get_stage(&self) -> (Stage, Option<QueueTicket>) {
+        *self.0.lock()
     }
 
     /// Runs `future`, and records the stage that it asks for in each poll.
     pub async fn track_future<F: Future>(&self, mut future: Pin<&mut F>) -> F::Output {
         poll_fn(|context| {
             let result = future.as_mut().poll(context);
-            let stage = CURRENT_POLL.get().map_or(Stage::Ready, |poll| poll.next_stage);
-            self.0.store(stage as u8, Relaxed);
+            let stage = CURRENT_POLL.get().map(|poll| (poll.next_stage, poll.ticket));
+            *self.0.lock() = stage.unwrap_or_default();
             result
         })
         .await
@@ -52,6 +55,8 @@ pub(super) struct CurrentPoll {
     /// Whether other blocking tasks were queued.
     pub has_backlog: bool,
     pub next_stage: Stage,
+    /// For the next stage, if that is [`Stage::Blocking`].
+    pub ticket: Option<QueueTicket>,
 }
 
 thread_local! {
@@ -99,6 +104,22 @@ pub(crate) async fn wait_for_turn<F: Future>(admission: F) -> F::Output {
     .await
 }
 
+/// Runs `grant`, a part of [`wait_for_turn`]. If it waits, the task resumes in the order of `ticket`.
+pub(crate) async fn wait_with_ticket<F: Future>(
+    ticket: Option<QueueTicket>,
+    grant: F,
+) -> F::Output {
+    let mut grant = pin!(grant);
+    poll_fn(|context| {
+        let result = grant.as_mut().poll(context);
+        if result.is_pending() {
+            CURRENT_POLL.set(CURRENT_POLL.get().map(|poll| CurrentPoll { ticket, ..poll }));
+        }
+        result
+    })
+    .await
+}
+
 /// Ends the blocking work of the calling task. If searches are queued, it continues in the next batch.
 pub(crate) async fn yield_to_searches() {
     if CURRENT_POLL.get().is_some_and(|poll| poll.has_backlog) {
@@ -106,19 +127,19 @@ pub(crate) async fn yield_to_searches() {
     }
 }
 
-/// FIFO queues that all workers share.
+/// The queues that all workers share.
 #[derive(Default)]
 pub(super) struct TaskQueues {
     pub ready: VecDeque<Runnable>,
-    pub blocking: VecDeque<Runnable>,
+    pub blocking: AffinityQueue<Runnable>,
     finished: VecDeque<Runnable>,
 }
 
 impl TaskQueues {
-    pub fn push_task(&mut self, task: Runnable, stage: Stage) {
+    pub fn push_task(&mut self, task: Runnable, (stage, ticket): (Stage, Option<QueueTicket>)) {
         match stage {
             Stage::Ready => self.ready.push_back(task),
-            Stage::Blocking => self.blocking.push_back(task),
+            Stage::Blocking => self.blocking.push_item(task, ticket),
             Stage::Finished => self.finished.push_back(task),
         }
     }

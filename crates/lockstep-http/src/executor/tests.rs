@@ -8,6 +8,7 @@ use lockstep_cores::{Job, JobClass, yield_core};
 use tokio::sync::Semaphore;
 
 use super::*;
+use crate::affinity::tests::create_affinity;
 
 #[test]
 fn spare_workers_replace_stalled_workers() {
@@ -73,6 +74,27 @@ fn responses_wait_for_one_batch_interval_and_not_for_a_whole_backlog() {
     };
     let passing_counts = block_on(join_all((0..SEARCH_COUNT).map(spawn_search)));
     assert!(passing_counts.iter().all(|count| count.unwrap() <= 4), "{passing_counts:?}");
+}
+
+#[test]
+fn a_worker_prefers_similar_searches_but_passes_none_that_has_not_waited() {
+    let executor = Executor::start_workers(CoreScheduler::new(1), 1).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    let (spawner, arrival_time) = (executor.clone(), tokio::time::Instant::now());
+    let spawn_searches = async move {
+        // The next round then begins with all of the spawned tasks.
+        yield_to_io().await;
+        let index_uids = [Some("a"), Some("b"), Some("a"), None, Some("a"), Some("b"), Some("a")];
+        for (number, index_uid) in index_uids.into_iter().enumerate() {
+            let affinity = index_uid.map(|uid| create_affinity(uid, "{}"));
+            let ticket = affinity.map(|affinity| QueueTicket { affinity, arrival_time });
+            let sender = sender.clone();
+            let search = wait_with_ticket(ticket, yield_to_io()).map(move |()| sender.send(number));
+            spawner.spawn_task(search).detach();
+        }
+    };
+    executor.spawn_task(spawn_searches).detach();
+    assert_eq!(Vec::from_iter(receiver), [0, 2, 1, 3, 4, 6, 5]);
 }
 
 #[test]

@@ -45,6 +45,7 @@ async fn parse_read(
         api.parse_budget.acquire_read_permit(sender, &request.head, body.len(), deadline).await?;
     let wait_timeout = deadline.saturating_duration_since(Instant::now());
     let plan = parse(request, &body)?;
+    request.affinity = plan.affinity;
     Ok((body, plan, wait_timeout))
 }
 

@@ -20,6 +20,7 @@ pub(crate) use self::read_plan::{
 pub(crate) use self::route::{Handler, ReadParser, Route, RouteMatch};
 use crate::Api;
 use crate::admission::{Resource, SearchPermit, UsageGuard, get_key_share};
+use crate::affinity::Affinity;
 use crate::auth::{Access, Credential};
 use crate::client_socket::ClientSocket;
 use crate::config::MAX_REQUEST_BODY_BYTES;
@@ -40,6 +41,8 @@ pub(crate) struct Request {
     pub query: Query,
     /// The budget of a read. It is canceled if the client disconnects.
     pub work: WorkContext,
+    /// Set once a single search is parsed.
+    pub affinity: Option<Affinity>,
     /// Set by [`Self::authorize`].
     pub credential: Credential,
     /// `None` for a read that another node has forwarded.
@@ -77,6 +80,7 @@ impl Request {
             resource_id,
             query: Query::default(),
             work: WorkContext::default(),
+            affinity: None,
             credential: Credential::default(),
             connection: None,
             has_passed_key_barrier: false,
@@ -168,11 +172,13 @@ impl Request {
         api: &'a Api,
         has_waited: bool,
     ) -> impl Future<Output = ApiResult<SearchPermit<'a>>> + Send {
+        let affinity = self.affinity;
         let (credential, connection, work) = (&self.credential, &self.connection, &self.work);
         async move {
             let sender = credential.get_sender();
-            let mut permit =
-                wait_for_turn(api.search_admission.acquire_permit(sender, has_waited)).await?;
+            let admission =
+                api.search_admission.acquire_permit_with_affinity(sender, has_waited, affinity);
+            let mut permit = wait_for_turn(admission).await?;
             api.authenticator.check_validity(credential)?;
             if let Some(connection) = connection {
                 permit.cancel_on_disconnect(connection.socket, work);

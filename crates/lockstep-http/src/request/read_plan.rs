@@ -10,6 +10,7 @@ use lockstep_types::EngineError;
 
 use super::Request;
 use crate::Api;
+use crate::affinity::Affinity;
 use crate::auth::Access;
 use crate::response::{ApiResult, serialize_json};
 
@@ -30,6 +31,8 @@ pub(crate) type ReadFunction = Box<dyn FnOnce(&ReadContext) -> ApiResult<ReadSte
 pub(crate) struct ReadPlan {
     /// `minTaskUid` and `minTaskTimeoutMs` of the request body.
     pub min_task: lockstep_search::Freshness,
+    /// Present for a single search.
+    pub affinity: Option<Affinity>,
     pub execute: ReadFunction,
 }
 
@@ -67,6 +70,7 @@ impl ReadPlan {
     ) -> ApiResult<Self> {
         Ok(Self {
             min_task: Default::default(),
+            affinity: None,
             execute: Box::new(|context| Ok(ReadStep::Finished(serialize_json(&render(context)?)))),
         })
     }

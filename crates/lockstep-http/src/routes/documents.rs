@@ -50,6 +50,7 @@ impl Parameters for FilterDeletion {
 fn plan_fetch(mut fetch: FetchRequest) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: fetch.freshness,
+        affinity: None,
         execute: Box::new(move |ReadContext { request, access, .. }| {
             fetch.exclude_attributes(access.get_excluded_attributes())?;
             let index_uid = request.index_uid.clone();
@@ -70,6 +71,7 @@ pub(super) fn parse_get_document(request: &Request, _: &[u8]) -> ApiResult<ReadP
     let mut options = GetDocumentRequest::from_query_pairs(request.query.pairs())?;
     Ok(ReadPlan {
         min_task: options.freshness,
+        affinity: None,
         execute: Box::new(move |ReadContext { request, access, .. }| {
             options.excluded = access.get_excluded_attributes();
             let (index_uid, document_id) = (request.index_uid.clone(), request.resource_id.clone());

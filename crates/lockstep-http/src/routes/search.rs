@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::Api;
+use crate::affinity::Affinity;
 use crate::auth::Access;
 use crate::request::body::parse_json;
 use crate::request::{ReadContext, ReadOutput, ReadPlan, ReadStep, Request};
@@ -128,9 +129,14 @@ fn create_search_step(request: ReadRequest, excerpt: RequestExcerpt) -> ApiResul
     ))
 }
 
-fn plan_search(mut search: SearchRequest, excerpt: RequestExcerpt) -> ApiResult<ReadPlan> {
+fn plan_search(
+    index_uid: &str,
+    mut search: SearchRequest,
+    excerpt: RequestExcerpt,
+) -> ApiResult<ReadPlan> {
     Ok(ReadPlan {
         min_task: search.freshness,
+        affinity: Some(Affinity::new(index_uid, &search)),
         execute: Box::new(move |context| {
             let index_uid = context.request.index_uid.clone();
             search.apply_restrictions(context.access.get_restrictions(&index_uid)?)?;
@@ -139,13 +145,17 @@ fn plan_search(mut search: SearchRequest, excerpt: RequestExcerpt) -> ApiResult<
     })
 }
 
-pub(super) fn parse_search_body(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
-    plan_search(SearchRequest::from_json(body)?, RequestExcerpt::new(body))
+pub(super) fn parse_search_body(request: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
+    plan_search(&request.index_uid, SearchRequest::from_json(body)?, RequestExcerpt::new(body))
 }
 
 pub(super) fn parse_search_query(request: &Request, _: &[u8]) -> ApiResult<ReadPlan> {
     let excerpt = RequestExcerpt::new(request.head.uri.query().unwrap_or_default().as_bytes());
-    plan_search(SearchRequest::from_query_pairs(request.query.pairs())?, excerpt)
+    plan_search(
+        &request.index_uid,
+        SearchRequest::from_query_pairs(request.query.pairs())?,
+        excerpt,
+    )
 }
 
 pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan> {
@@ -154,6 +164,7 @@ pub(super) fn parse_multi_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     let excerpt = RequestExcerpt::new(body);
     Ok(ReadPlan {
         min_task: searches.freshness,
+        affinity: None,
         execute: Box::new(move |context| {
             let mut get_restrictions = context.access.memoize_restrictions();
             searches.apply_restrictions(|index_uid| {
@@ -170,6 +181,7 @@ pub(super) fn parse_facet_search(_: &Request, body: &[u8]) -> ApiResult<ReadPlan
     let mut search = FacetSearchRequest::from_json(body)?;
     Ok(ReadPlan {
         min_task: search.freshness,
+        affinity: None,
         execute: Box::new(move |ReadContext { request, access, .. }| {
             let index_uid = request.index_uid.clone();
             search.apply_restrictions(access.get_restrictions(&index_uid)?)?;

@@ -113,6 +113,20 @@ impl SearchRequest {
         &self.query
     }
 
+    /// Has a bit for each large part of the engine that the search probably runs: words, numbers and
+    /// codes, filters, facets and sorting. Searches with equal bits run mostly the same code.
+    pub fn get_feature_mask(&self) -> u8 {
+        let has_digit = self.query.bytes().any(|byte| byte.is_ascii_digit());
+        let features = [
+            !self.query.is_empty() && !has_digit,
+            has_digit,
+            self.filter.is_some(),
+            self.facets.is_some(),
+            !self.sort.is_empty(),
+        ];
+        features.into_iter().fold(0, |mask, is_used| mask << 1 | u8::from(is_used))
+    }
+
     /// Returns the bounds that `facetRanges` has for `path`.
     pub(crate) fn get_range_bounds(&self, path: &str) -> &[Number] {
         self.facet_ranges.as_ref().and_then(|ranges| ranges.0.get(path)).map_or(&[], Vec::as_slice)

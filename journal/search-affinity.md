@@ -1,0 +1,55 @@
+# Running similar searches together
+
+## Problem
+
+A step of the main job passes with a p99 of 5-7 ms, against a limit of 20. It fails once searches need more than the cores that a feed leaves.
+The question was whether the unused latency can buy throughput.
+
+The profile is flat, and much of it is cache misses on code and metadata. [An earlier measurement](search-overheads.md#structural-causes) rejected sorting,
+because a node admits only two searches for each core. That overlooked the 32 for each core that wait before admission, and that each core can keep to one kind.
+
+## The bound
+
+A release build served 18 million documents in 10 indexes on one core of a busy AMD EPYC (Zen 5), without its result cache. A replay client sent the reference mix,
+in six alternating rounds of 6,000 searches.
+
+| Order of each 3,000 requests | CPU per search, µs | Ratio of the means |
+| --- | --- | --- |
+| As generated | 205-231 | 1 |
+| By kind | 172-206 | 0.88 |
+| By index | 196-215 | 0.92 |
+| By both | 155-184 | 0.79 |
+| Each request three times in a row | 146-192 | 0.73 |
+
+## Design
+
+**The rule:** a search that ends passes its permits, and its core, to the most similar waiting search that arrived at most 8 ms after the oldest.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where the queue is | The semaphores keep it, and select a waiter at each release. The executor selects again among the admitted searches | More permits and a long queue in the executor, as in the prototype: another tenant would wait behind all of them |
+| The bound on passing | Arrival times | Waiting time: in a standing queue every search is overdue, so the order returns to FIFO when the gain is needed most |
+| Who can be passed | Only single searches that had to wait for a permit. Beside one sender's flood, the others find a free permit and keep their order | Multi-searches, which are long enough to amortize their misses |
+| Similarity | The differing bits among words, digits, filter, facets and sort, plus 2 for another index | A greatest distance, beyond which the oldest runs: 0.925 against 0.923 |
+
+Nothing changes while no search waits. In a model with 5 cores, 40 indexes and 200 waiting searches, 84% follow one of their kind and 55% one of their index, against 24%
+and 7%. One queue instead of the two levels would give 85% and 62%. The median wait stays 9 ms, and its p99 rises from 11 to 16.
+
+**One worker keeps the HTTP batches.** Any worker used to start the [next batch](http-search-path.md#batches-of-each-stage), which evicted its search code and ran
+HTTP code that was cold. Now the others wait 0.5 ms for the worker of the last batch.
+
+## Result
+
+The variants were switched within one process, in a build without profile-guided optimization. The figure is CPU time per search at saturation, against FIFO order.
+
+| Variant | Busy Zen 5: 3 cores, 18 million documents, 100 connections, 30 rounds | Idle Zen 3: 8 cores, 24 million in 40 indexes, 256 connections, 6 rounds |
+| --- | --- | --- |
+| One worker keeps the batches | 0.958 | 0.933; 0.975 with a delay of 1 ms |
+| Similar searches together | 0.963 beyond that row | 0.988, 0.962 |
+| **Both** | **0.923** | **0.938**; 0.922 with a delay of 1 ms |
+| Both, with a window of 4 ms | 0.973 | |
+| Batches 2 ms apart instead | 0.962 (12 rounds of the prototype) | 0.986 |
+
+The idle machine's rounds were few, and equivalent variants differ there by up to 4%. On it the order alone gave 0.973 with 64 connections, and 0.977 for the browsing mix.
+
+The wrong guess was that the bound of 0.79 was within reach. Its runs had 12-600 similar searches. A window of 8 ms gives runs of 6 of a kind and 2 of an index.
