@@ -15,18 +15,32 @@ use crate::query::{Alternative, Pattern, Scope, TermMask};
 /// The lowercase letters and the digits other than zero of a code. Every spelling has them in this order.
 type Skeleton = SmallVec<[u8; 32]>;
 
-/// Returns `None` if `text` has an escape, markup or a character that is not ASCII, which may be any letter.
+/// Yields `None` for an escape, markup or a character that is not ASCII, which may be any letter.
+#[inline]
+fn iterate_skeleton(text: &str) -> impl Iterator<Item = Option<u8>> {
+    text.bytes().filter_map(|byte| match byte {
+        b'1'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' => Some(Some(byte | 0x20)),
+        b'\\' | b'<' | b'&' | 0x80.. => Some(None),
+        _ => None,
+    })
+}
+
 #[inline]
 fn create_skeleton(text: &str) -> Option<Skeleton> {
-    let mut skeleton = Skeleton::new();
-    for byte in text.bytes() {
-        match byte {
-            b'1'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' => skeleton.push(byte | 0x20),
-            b'\\' | b'<' | b'&' | 0x80.. => return None,
-            _ => {}
+    iterate_skeleton(text).collect()
+}
+
+/// Reads `text` only up to its first difference from `code`.
+#[inline]
+fn may_start_with(text: &str, code: &[u8]) -> bool {
+    let mut bytes = iterate_skeleton(text);
+    for &expected in code {
+        match bytes.next() {
+            Some(Some(byte)) if byte == expected => {}
+            other => return other == Some(None),
         }
     }
-    Some(skeleton)
+    true
 }
 
 pub(super) struct CodeMatcher<'a> {
@@ -64,19 +78,13 @@ impl<'a> CodeMatcher<'a> {
 
     fn has_skeleton(&self, role: AttributeRole, text: &str) -> bool {
         let mut skeletons = self.skeletons.iter().filter(|(scope, _)| scope.contains(role));
-        // Most values differ from every code in their first byte.
-        if let Some(first) = text.bytes().find(|&byte| byte != b'0')
-            && first.is_ascii_alphanumeric()
-            && !role.is_part_number
-            && skeletons.clone().all(|(_, code)| code.first().is_some_and(|&it| it != first | 0x20))
-        {
-            return false;
+        if !role.is_part_number {
+            return skeletons.any(|(_, code)| may_start_with(text, code));
         }
         let Some(value) = create_skeleton(text) else { return true };
-        let start_count = if role.is_part_number { value.len() } else { 1 };
         skeletons.any(|(_, code)| {
             let Some(first) = code.first() else { return true };
-            let mut starts = value.iter().take(start_count).positions(|byte| byte == first);
+            let mut starts = value.iter().positions(|byte| byte == first);
             starts.any(|start| value[start..].starts_with(code))
         })
     }

@@ -1,7 +1,10 @@
 //! Writes `_formatted` and `_matchesPosition`.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use foldhash::HashMap;
 use lockstep_codec::encoding::find_json_string_delimiter;
 use lockstep_index::{IndexView, is_path_within, unescape_string};
 use serde::Serialize;
@@ -14,6 +17,10 @@ use crate::request::HitOptions;
 use crate::response_size::reserve_response_bytes;
 
 const DEFAULT_CROP_LENGTH: usize = 10;
+/// Shorter values repeat in a page, as the makes and years of fitment do, and are formatted once.
+const MEMO_KEY_BYTES: usize = 32;
+/// The formatter adds no value once the keys and the results of the earlier ones have this size.
+const MAX_MEMO_BYTES: usize = 64 << 10;
 
 /// How the values at one path are formatted.
 pub(super) struct FormatRule {
@@ -22,6 +29,8 @@ pub(super) struct FormatRule {
     /// Whether nothing in the value is cropped or excluded.
     is_whole: bool,
     attribute: AttributeCell,
+    /// By the escaped text of a value and zeros, the range of its result in [`Formatter::memo_bytes`].
+    memo: RefCell<HashMap<[u8; MEMO_KEY_BYTES], Range<usize>>>,
 }
 
 /// Highlights and crops strings, and writes numbers as strings.
@@ -35,6 +44,8 @@ pub(super) struct Formatter<'a> {
     pub matcher: Matcher<'a>,
     /// The crop marker and the two highlight tags, escaped for JSON.
     tags: [Vec<u8>; 3],
+    memo_bytes: Vec<u8>,
+    memo_count: usize,
 }
 
 impl<'a> Formatter<'a> {
@@ -70,6 +81,8 @@ impl<'a> Formatter<'a> {
             cropped_names,
             crop_lengths,
             matcher: create_matcher(),
+            memo_bytes: Vec::new(),
+            memo_count: 0,
             tags: [
                 (&options.crop_marker, "…"),
                 (&options.highlight_pre_tag, "<em>"),
@@ -90,6 +103,35 @@ impl<'a> Formatter<'a> {
             .iter()
             .rposition(|name| name == "*" || is_path_within(path, name))?;
         Some(self.crop_lengths[position]).filter(|&length| length > 0)
+    }
+
+    /// Like [`Self::write_formatted`]. Copies the result for a short value that has occurred at `path`.
+    fn write_memoized(
+        &mut self,
+        (path, rule): (&str, &FormatRule),
+        escaped: &str,
+        output: &mut Vec<u8>,
+    ) {
+        // The content of a JSON string has no zero byte.
+        let key = (escaped.len() <= MEMO_KEY_BYTES).then(|| {
+            let mut key = [0; MEMO_KEY_BYTES];
+            key[..escaped.len()].copy_from_slice(escaped.as_bytes());
+            key
+        });
+        let (mut memo, start) = (rule.memo.borrow_mut(), output.len());
+        if let Some(range) = key.and_then(|key| memo.get(&key)) {
+            self.matcher.charge_tokenization(escaped.len());
+            return output.extend_from_slice(&self.memo_bytes[range.clone()]);
+        }
+        self.write_formatted((path, rule), (escaped, &unescape_string(escaped)), output);
+        let range = self.memo_bytes.len()..self.memo_bytes.len() + output.len() - start;
+        if let Some(key) =
+            key.filter(|_| range.end + self.memo_count * MEMO_KEY_BYTES < MAX_MEMO_BYTES)
+        {
+            self.memo_bytes.extend_from_slice(&output[start..]);
+            self.memo_count += 1;
+            memo.insert(key, range);
+        }
     }
 
     /// Writes the content of a JSON string, given its `escaped` and its unescaped `text`.
@@ -202,7 +244,13 @@ impl Projection for Formatter<'_> {
         let is_whole = cropped == Coverage::None && !self.displayed.may_exclude_nested(path);
         (
             coverage.min(self.displayed.get_coverage(path)),
-            FormatRule { highlighted, crop_length, is_whole, attribute: AttributeCell::new() },
+            FormatRule {
+                highlighted,
+                crop_length,
+                is_whole,
+                attribute: AttributeCell::new(),
+                memo: RefCell::default(),
+            },
         )
     }
 
@@ -243,7 +291,7 @@ impl Projection for Formatter<'_> {
             || (rule.highlighted == Coverage::Full
                 && self.matcher.may_match((path, &rule.attribute), escaped));
         if is_changed && reserve_response_bytes(output.len()) {
-            self.write_formatted((path, rule), (escaped, &unescape_string(escaped)), output);
+            self.write_memoized((path, rule), escaped, output);
         } else {
             output.extend_from_slice(escaped.as_bytes());
         }
