@@ -20,6 +20,30 @@ pub struct TextBase {
     pub others: Vec<u32>,
 }
 
+impl TextBase {
+    /// Returns the base `key` with the result of `list_others`, which is cached under `others_key`.
+    pub fn with_cached_others(
+        segment: &SegmentView,
+        (key, others_key): (CacheKey, CacheKey),
+        list_others: impl FnOnce() -> Vec<u32>,
+    ) -> Self {
+        let others = find_cached_documents(segment, others_key, || Bitmap::of(&list_others()));
+        Self { key, others: others.to_vec() }
+    }
+}
+
+fn find_cached_documents(
+    segment: &SegmentView,
+    key: CacheKey,
+    find_documents: impl FnOnce() -> Bitmap,
+) -> Arc<Bitmap> {
+    segment.columns().caches.text_bases.get_or_compute(segment.document_count(), key, || {
+        let documents = find_documents();
+        let byte_count = estimate_bitmap_bytes(&documents);
+        (documents.into(), byte_count)
+    })
+}
+
 /// The matches include deleted documents. With `among`, a visit covers only those ascending ones.
 pub trait TextMatches {
     /// Tells apart the texts of one request.
@@ -49,16 +73,13 @@ impl dyn TextMatches + '_ {
             let mut builder =
                 DocumentSetBuilder::new(segment.document_count(), self.estimate_count());
             visit_documents(&mut |batch| builder.add_ordinals(batch));
-            Arc::new(builder.finish())
+            builder.finish()
         };
         let Some(TextBase { key, others }) = self.get_base() else {
-            return (collect_bitmap(&|visit| self.visit_matches(None, visit)), None);
+            return (collect_bitmap(&|visit| self.visit_matches(None, visit)).into(), None);
         };
-        let cache = &segment.columns().caches.text_bases;
-        let base = cache.get_or_compute(segment.document_count(), *key, || {
-            let documents = collect_bitmap(&|visit| self.visit_base(None, visit));
-            let byte_count = estimate_bitmap_bytes(&documents);
-            (documents, byte_count)
+        let base = find_cached_documents(segment, *key, || {
+            collect_bitmap(&|visit| self.visit_base(None, visit))
         });
         let all =
             if others.is_empty() { base.clone() } else { base.or(&Bitmap::of(others)).into() };

@@ -141,6 +141,11 @@ impl<'a> ScalarMatch<'a> {
         documents
     }
 
+    /// Whether an update has changed the field in this segment. Each one changes the description.
+    pub fn has_patches(&self) -> bool {
+        !self.layers.is_empty()
+    }
+
     /// An upper bound on the number of documents.
     pub fn estimate_count(&self) -> u32 {
         self.runs.iter().map(|run| run.ordinals.len() as u32).sum()

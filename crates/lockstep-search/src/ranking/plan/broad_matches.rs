@@ -2,7 +2,8 @@
 //!
 //! Few combinations of words are frequent, so they repeat, and the segment caches their facet counts.
 //! A query that also has a rare word that may be missing never repeats. But its matches are those of
-//! the frequent words, its *base*, and a few more, so it shares their counts.
+//! the frequent words, its *base*, and a few more, so it shares their counts. The base also omits the few
+//! documents that have a word as their price or stock, so that it outlasts the updates of those fields.
 
 use std::cell::OnceCell;
 use std::rc::Rc;
@@ -20,6 +21,8 @@ const MIN_MATCH_COUNT: u64 = 1024;
 const MIN_MATCH_RATIO: u64 = 2048;
 /// A term is rare if it has fewer documents than one in this many of the matches.
 const RARE_TERM_RATIO: u64 = 2;
+/// The matches outside the base are cached if finding them reads this many documents.
+const MIN_CACHED_RARE_COUNT: u64 = 256;
 
 pub(crate) struct SegmentText<'a> {
     list: Rc<MatchList<'a>>,
@@ -50,12 +53,21 @@ impl<'a> SegmentText<'a> {
         }
     }
 
-    /// Returns the condition of the base, and the runs of the rare terms that it lacks.
+    /// Returns the condition of the base, and the runs that it lacks: those of rare terms, and the short
+    /// ones of updated fields.
     fn split_condition(&self) -> Option<(Condition<'_>, Vec<Run<'_>>)> {
         let (mut frequent, mut rare_runs) = (self.list.build_condition(self.number)?, Vec::new());
-        for union in &mut frequent.optional {
-            if union.document_count * RARE_TERM_RATIO < self.estimate_count() {
-                rare_runs.extend_from_slice(std::mem::take(union).get_runs());
+        let is_rare = |count: u64| count * RARE_TERM_RATIO < self.estimate_count();
+        for union in frequent.optional.iter_mut().filter(|union| is_rare(union.document_count)) {
+            rare_runs.extend_from_slice(std::mem::take(union).get_runs());
+        }
+        for union in frequent.required.iter_mut().chain(&mut frequent.optional) {
+            let is_patched = |run: &Run<'_>| matches!(run, Run::Scalars(it) if it.has_patches());
+            let runs = union.get_runs().iter().copied();
+            let patched_count = runs.clone().filter(is_patched).map(Run::count_documents).sum();
+            if patched_count > 0 && is_rare(patched_count) {
+                rare_runs.extend(runs.clone().filter(is_patched));
+                *union = runs.filter(|run| !is_patched(run)).collect();
             }
         }
         Some((frequent, rare_runs))
@@ -65,21 +77,36 @@ impl<'a> SegmentText<'a> {
         self.estimate_count();
         let is_broad = self.list.get_listed(self.number).is_none();
         let (frequent, rare_runs) = is_broad.then(|| self.split_condition())??;
-        let mut others = Vec::new();
-        if !rare_runs.is_empty() {
-            let (mut condition, mut members) =
-                (self.list.build_condition(self.number)?, Vec::new());
-            condition.required.push(Union::from_iter(rare_runs));
-            self.visit_condition(condition, None, &mut |batch| others.extend_from_slice(batch));
-            self.visit_base(Some(&others), &mut |batch| members.extend_from_slice(batch));
-            let mut members = members.iter().peekable();
-            others.retain(|ordinal| members.next_if_eq(&ordinal).is_none());
-        }
-        let text = self.list.get_view(self.number).text();
-        Some(TextBase {
-            key: CacheKey::new((text.get_section_id(), frequent.describe_matches())),
-            others,
+        let view = self.list.get_view(self.number);
+        let section_id = view.text().get_section_id();
+        let key = CacheKey::new((section_id, frequent.describe_matches()));
+        let (rare, condition) =
+            (Union::from_iter(rare_runs), || self.list.build_condition(self.number));
+        Some(match rare.document_count {
+            0 => TextBase { key, others: Vec::new() },
+            1..MIN_CACHED_RARE_COUNT => {
+                TextBase { key, others: self.list_others(condition()?, rare) }
+            }
+            _ => {
+                let condition = condition()?;
+                let others_key =
+                    CacheKey::new((section_id, condition.clone().describe_matches(), key));
+                TextBase::with_cached_others(view, (key, others_key), || {
+                    self.list_others(condition, rare)
+                })
+            }
         })
+    }
+
+    /// Returns the matches of `condition` that are not in the base. All are in `rare`.
+    fn list_others<'s>(&self, mut condition: Condition<'s>, rare: Union<'s>) -> Vec<u32> {
+        let (mut others, mut members) = (Vec::new(), Vec::new());
+        condition.required.push(rare);
+        self.visit_condition(condition, None, &mut |batch| others.extend_from_slice(batch));
+        self.visit_base(Some(&others), &mut |batch| members.extend_from_slice(batch));
+        let mut members = members.iter().peekable();
+        others.retain(|ordinal| members.next_if_eq(&ordinal).is_none());
+        others
     }
 }
 
