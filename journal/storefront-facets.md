@@ -16,6 +16,8 @@ At 60 million documents the caches held a tenth of what they asked for. Cached r
 building entries that were evicted before their next use was 18% of the server's CPU. So the uncached path had to
 be cheap, and what is cached had to be small.
 
+[storefront-tail.md](storefront-tail.md) has the later work on the slowest requests.
+
 ## Design
 
 - **A window of lane codes.** A facet in value order returns a hundred values, and the largest number. A first pass

@@ -287,8 +287,7 @@ impl<'a> QueryPlan<'a, '_> {
 
     /// `count` is the number of hits from the first.
     fn describe_outputs(&self, count: usize) -> MatchOutputs<'_> {
-        let criterion = self.criteria.first().filter(|_| !self.text.has_terms());
-        let sort_path = criterion.filter(|_| count > 0).map(|&(path, _)| path);
+        let sort_path = self.criteria.first().filter(|_| count > 0).map(|&(path, _)| path);
         MatchOutputs { facets: &self.facets, ranges: &self.ranges, sort_path }
     }
 
@@ -346,7 +345,7 @@ impl<'a> QueryPlan<'a, '_> {
             });
             let filters = self.request.filter.is_some().then(|| Vec::from_iter(filters));
             let ranking =
-                self.text.rank_documents(self.request, filters.as_deref(), range.end, 0)?;
+                self.text.rank_matches(self.request, filters.as_deref(), &matches, range.end)?;
             Ok(keep_hits(ranking, range.clone()))
         };
         let ranking = (range.end > 0).then(rank).transpose()?;

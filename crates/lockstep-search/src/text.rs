@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use lockstep_index::IndexView;
-use lockstep_index::columns::TextMatches;
+use lockstep_index::columns::{MatchSet, TextMatches};
 use lockstep_index::filter::SplitFilter;
 use lockstep_types::{ApiError, WorkContext};
 
@@ -82,6 +82,17 @@ impl<'a> SharedText<'a> {
         })
     }
 
+    /// Like [`Self::rank_documents`] without a total, where `matches` are all that pass `filters`.
+    pub fn rank_matches(
+        &self,
+        request: &SearchRequest,
+        filters: Option<&[SplitFilter<'_>]>,
+        matches: &[MatchSet<'_>],
+        hit_count: usize,
+    ) -> Result<Ranking<'a>, ApiError> {
+        self.search.rank(&PageRequest { hit_count, matches, ..create_page(request, filters) })
+    }
+
     /// Returns for each segment the matches among `filters` that reach the threshold of `request`.
     pub fn select_acceptable(
         &self,
@@ -99,6 +110,7 @@ fn create_page<'a>(
 ) -> PageRequest<'a> {
     PageRequest {
         filters,
+        matches: &[],
         element_filter: request.filter.as_ref().filter(|it| it.has_element_condition()),
         sort: &request.sort,
         score_threshold: request.score_threshold,

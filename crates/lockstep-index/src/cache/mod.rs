@@ -149,6 +149,12 @@ impl<Key: Hash + Eq + Shareable, Value: Shareable + ?Sized> SectionCache<Key, Va
             && self.pool.would_admit(request_count, saved_nanos_per_byte)
     }
 
+    /// Whether [`Self::insert`] accepts an entry of this size at all.
+    pub fn can_hold(&self, document_count: u32, owned_bytes: usize) -> bool {
+        document_count >= MIN_DOCUMENT_COUNT
+            && (ENTRY_OVERHEAD_BYTES + owned_bytes) as u64 <= self.pool.get_headroom_bytes()
+    }
+
     /// Replaces the entry of `key`, or adds one if its utility is high enough.
     ///
     /// `document_count` is that of the section. `owned_bytes` is the size of what `key` and `value`

@@ -125,7 +125,7 @@ impl CachePool {
         self.used_bytes.load(Relaxed)
     }
 
-    fn get_headroom_bytes(&self) -> u64 {
+    pub fn get_headroom_bytes(&self) -> u64 {
         self.limit_bytes.load(Relaxed) / HEADROOM_DIVISOR
     }
 

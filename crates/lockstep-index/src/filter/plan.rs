@@ -2,7 +2,8 @@
 //!
 //! The text and the most selective conditions are the *drivers*: their intersection is the set of
 //! rows to read, and searches that share them share those rows. The other conditions test the rows.
-//! Where the rows would be a large part of the segment, bitmaps evaluate the whole filter instead.
+//! Where the rows would be a large part of the segment, bitmaps evaluate the whole filter instead, unless
+//! the rows of one condition's values are cached.
 
 use std::rc::Rc;
 
@@ -29,6 +30,10 @@ const RANGE_TABLE_RATIO: f64 = 128.0;
 const DRIVER_RATIO: f64 = 16.0;
 /// Cached rows are preferred to those of an equality with this many times fewer documents.
 const CACHED_DRIVER_RATIO: f64 = 8.0;
+/// Without a selective equality, cached rows drive up to this selectivity, and up to this many times the
+/// documents of the most selective condition.
+const MAX_DENSE_DRIVER_SELECTIVITY: f64 = 0.75;
+const DENSE_DRIVER_RATIO: f64 = 24.0;
 /// Gathering a row costs as much as intersecting this many postings.
 const POSTINGS_PER_GATHERED_ROW: f64 = 6.0;
 /// A denser posting is a bitset, which costs as much to intersect as this fraction of documents.
@@ -46,12 +51,12 @@ pub fn select_matches<'a>(
     request_rows: Option<&RequestRows<'a>>,
 ) -> MatchSet<'a> {
     let conjuncts = filter.map_or(&[][..], |filter| filter.root.list_conjuncts());
-    let plan = RowPlan::new(segment, conjuncts, text.map(|text| &**text));
+    let plan = RowPlan::new(segment, conjuncts, text.map(|text| &**text), outputs);
     let output_lanes = outputs.list_lanes(segment);
     let max_row_count =
         (plan.document_count * MAX_ROW_FRACTION).max(MAX_ROW_COUNT_OF_SMALL_SEGMENT);
     // No range table counts effective prices, and rows test them faster than bitmaps do.
-    let is_dense = plan.row_count > max_row_count && !plan.scans_prices();
+    let is_dense = plan.row_count > max_row_count && !plan.has_dense_driver && !plan.scans_prices();
     if let ([node], None, true) =
         (conjuncts, text, plan.row_count * RANGE_TABLE_RATIO > plan.document_count)
         && let Operation::Leaf(leaf) = &node.operation
@@ -63,7 +68,9 @@ pub fn select_matches<'a>(
     }
     let matches = match (filter, text) {
         (None, None) => MatchSet::from_anchor(segment, Anchor::from_all_documents(segment)),
-        (None, Some(text)) if is_dense || text.get_base().is_some() => {
+        (None, Some(text))
+            if is_dense || text.get_base().is_some() && !plan.sorts_cached_rows(outputs) =>
+        {
             return MatchSet::from_text(segment, text, outputs);
         }
         (Some(filter), text)
@@ -155,6 +162,8 @@ struct RowPlan<'p, 'f> {
     document_count: f64,
     /// The expected size of the intersection of the text and the drivers.
     row_count: f64,
+    /// See [`Self::choose_dense_driver`].
+    has_dense_driver: bool,
 }
 
 fn is_range(node: &Node) -> bool {
@@ -176,6 +185,7 @@ impl<'p, 'f> RowPlan<'p, 'f> {
         segment: &'p SegmentView,
         conjuncts: &'p [Node<'f>],
         text: Option<&'p dyn TextMatches>,
+        outputs: &MatchOutputs<'_>,
     ) -> Self {
         let document_count = f64::from(segment.document_count());
         let mut plan = Self {
@@ -186,6 +196,7 @@ impl<'p, 'f> RowPlan<'p, 'f> {
             tests: conjuncts.iter().collect(),
             document_count,
             row_count: document_count,
+            has_dense_driver: false,
         };
         // An update of a driver's field invalidates the cached rows, so one such driver is enough.
         plan.add_drivers(|plan, node| {
@@ -201,6 +212,9 @@ impl<'p, 'f> RowPlan<'p, 'f> {
                 *plan.text_count.insert(text.estimate_count() as f64) / document_count;
         } else if plan.drivers.is_empty() {
             plan.choose_first_driver();
+        }
+        if plan.drivers.is_empty() && text.is_none() {
+            plan.choose_dense_driver(outputs);
         }
         let has_posting = matches!(plan.list_sources()[..], [RowSource::Posting(..), ..]);
         if !has_posting && text.is_some() == plan.text_count.is_some() {
@@ -240,6 +254,44 @@ impl<'p, 'f> RowPlan<'p, 'f> {
         if let Some((_, driver)) = costs.min_by(|left, right| left.0.total_cmp(&right.0)) {
             self.add_drivers(|_, node| std::ptr::eq(node, driver));
         }
+    }
+
+    /// Chooses an unselective list of values, if the cache has or admits their rows and those decide
+    /// the other conditions and the facets. Gathering such rows for one search is slower than bitmaps.
+    fn choose_dense_driver(&mut self, outputs: &MatchOutputs<'_>) {
+        let [first, _, ..] = self.tests[..] else { return };
+        let max_selectivity =
+            MAX_DENSE_DRIVER_SELECTIVITY.min(first.selectivity * DENSE_DRIVER_RATIO);
+        let candidates = self.tests.iter().filter(|node| node.selectivity <= max_selectivity);
+        let mut postings = candidates.filter_map(|&node| Some((node, split_postings(node)?)));
+        let Some((driver, (column, codes))) = postings.next() else { return };
+        let is_lane_test = |node: &&Node| node.has_lane_tests() && !node.reads_prices();
+        if !self.tests.iter().all(is_lane_test) || !outputs.counts_only_lanes(self.segment) {
+            return;
+        }
+        let lanes =
+            outputs.list_lanes(self.segment).unite_with(list_lanes(self.segment, &self.tests));
+        // Each value counts its miss, so that the next search finds all of them admitted.
+        let refused = codes.into_iter().filter(|&code| {
+            let row_count = column.count_postings(code..code + 1);
+            self.compute_key(RowSource::Posting(column, code))
+                .is_some_and(|(key, _)| !CachedRows::admit_set(self.segment, key, row_count, lanes))
+        });
+        if refused.count() == 0 {
+            self.add_drivers(|_, node| std::ptr::eq(node, driver));
+            self.has_dense_driver = true;
+        }
+    }
+
+    /// Whether the cache has or admits the rows of the text, from which ranking takes the first in sort order.
+    fn sorts_cached_rows(&self, outputs: &MatchOutputs<'_>) -> bool {
+        let admit_set = |(key, can_repeat)| {
+            let (row_count, lanes) = (self.row_count as usize, outputs.list_lanes(self.segment));
+            can_repeat && CachedRows::admit_set(self.segment, key, row_count, lanes)
+        };
+        outputs.sorts_by_lane(self.segment)
+            && outputs.counts_only_lanes(self.segment)
+            && self.compute_key(RowSource::Intersection).is_some_and(admit_set)
     }
 
     fn list_sources(&self) -> Vec<RowSource<'p>> {

@@ -9,16 +9,25 @@ use croaring::Bitmap;
 const MAX_ENTRY_COUNT: u32 = 2048;
 /// Following a link of the log costs about as much as reading this many of its ordinals.
 const ENTRY_COST: usize = 8;
+/// An entry with this many documents keeps their bitmap, whose use costs as much as reading one ordinal
+/// for each `BITMAP_DOCUMENTS_PER_ORDINAL`.
+const MIN_BITMAP_CARDINALITY: u64 = 1024;
+const BITMAP_DOCUMENTS_PER_ORDINAL: usize = 8;
 
 /// Identifies one live set in the process. A later set has a larger id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LiveSetId(u64);
 
+enum Deletes {
+    Ordinals(Vec<u32>),
+    Bitmap(Box<Bitmap>),
+}
+
 /// The last entry of a persistent list. Versions share the entries of their common ancestors.
 pub(crate) struct DeleteLog {
     pub id: LiveSetId,
     /// The documents that were live in `previous`, and are not in this set.
-    ordinals: Vec<u32>,
+    deletes: Deletes,
     previous: Option<Arc<Self>>,
     entry_count: u32,
 }
@@ -30,7 +39,12 @@ impl DeleteLog {
         let ancestor = ancestor.filter(|(log, _)| log.entry_count < MAX_ENTRY_COUNT);
         Arc::new(Self {
             id: LiveSetId(NEXT_ID.fetch_add(1, Relaxed)),
-            ordinals: ancestor.map_or_else(Vec::new, |(_, ordinals)| ordinals.to_vec()),
+            deletes: match ancestor {
+                Some((_, deleted)) if deleted.cardinality() >= MIN_BITMAP_CARDINALITY => {
+                    Deletes::Bitmap(deleted.clone().into())
+                }
+                _ => Deletes::Ordinals(ancestor.map_or_else(Vec::new, |(_, it)| it.to_vec())),
+            },
             previous: ancestor.map(|(log, _)| log.clone()),
             entry_count: ancestor.map_or(1, |(log, _)| log.entry_count + 1),
         })
@@ -39,14 +53,23 @@ impl DeleteLog {
     /// Returns the documents deleted since the set `id`, or `None` if it is not in the log or
     /// reaching it costs more than reading `max_cost` ordinals.
     pub fn list_deletes_since(&self, id: LiveSetId, mut max_cost: usize) -> Option<Bitmap> {
-        let (mut entry, mut ordinals) = (self, Vec::new());
+        let (mut entry, mut ordinals, mut bitmaps) = (self, Vec::new(), Vec::new());
         while entry.id != id {
-            max_cost = max_cost.checked_sub(entry.ordinals.len() + ENTRY_COST)?;
-            ordinals.extend_from_slice(&entry.ordinals);
+            let cost = match &entry.deletes {
+                Deletes::Ordinals(deleted) => {
+                    ordinals.extend_from_slice(deleted);
+                    deleted.len()
+                }
+                Deletes::Bitmap(deleted) => {
+                    bitmaps.push(deleted);
+                    deleted.cardinality() as usize / BITMAP_DOCUMENTS_PER_ORDINAL
+                }
+            };
+            max_cost = max_cost.checked_sub(cost + ENTRY_COST)?;
             entry = entry.previous.as_deref().filter(|previous| previous.id.0 >= id.0)?;
         }
         ordinals.sort();
-        Some(Bitmap::of(&ordinals))
+        Some(bitmaps.into_iter().fold(Bitmap::of(&ordinals), |all, deleted| all.or(deleted)))
     }
 }
 
@@ -66,6 +89,13 @@ mod tests {
         assert_eq!(list_deletes(root.id, ENTRY_COST + 1), None);
         assert_eq!(list_deletes(sibling.id, 100), None);
         assert_eq!(parent.list_deletes_since(log.id, 100), None);
+
+        let feed = Bitmap::from_iter((0..MIN_BITMAP_CARDINALITY as u32).map(|it| 10 + 3 * it));
+        let after_feed = extend_log(&DeleteLog::new(Some((&log, &feed))), 11);
+        let expected = Bitmap::of(&[2, 11]).or(&feed);
+        let max_cost = feed.cardinality() as usize / 4;
+        assert_eq!(after_feed.list_deletes_since(parent.id, max_cost), Some(expected));
+        assert_eq!(after_feed.list_deletes_since(parent.id, max_cost / 4), None);
 
         let long_log = (0..MAX_ENTRY_COUNT).fold(root.clone(), |log, n| extend_log(&log, n));
         assert_eq!(long_log.list_deletes_since(root.id, usize::MAX), None);

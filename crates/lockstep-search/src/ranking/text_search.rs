@@ -209,6 +209,7 @@ impl<'a> TextSearch<'a> {
             None => *page,
         };
         let mut collector = Collector::new(&scores.rules, ranked_page.hit_count, &is_acceptable);
+        collector.matches = page.matches;
         let match_count = self.collect_documents(&ranked_page, &scores.rules, &mut collector)?;
         let mut hits = collector.into_hits();
         let total_hits = page.score_threshold.map_or(match_count, |_| hits.len());

@@ -26,6 +26,7 @@ mod price_shards;
 mod query_limits;
 mod query_rules;
 mod relevance_cases;
+mod repeated_pages;
 mod request_cost;
 mod result_cache;
 mod result_properties;

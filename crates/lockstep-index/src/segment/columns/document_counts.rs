@@ -74,9 +74,10 @@ impl<'p> CountCache<'p> {
         let (cache, version) = (&segment.columns().caches.document_counts, (log.id, stamp));
         let update = match cache.get(&self.key).as_deref() {
             Some(&(cached_version, counts)) if cached_version == version => return counts,
-            Some(&((id, cached_stamp), counts)) if cached_stamp == stamp => {
-                log.list_deletes_since(id, MAX_FOLLOWED_DELETE_COUNT).map(|it| (counts, it))
-            }
+            Some(&((id, cached_stamp), counts)) if cached_stamp == stamp => log
+                .list_deletes_since(id, MAX_FOLLOWED_DELETE_COUNT)
+                .filter(|deleted| deleted.cardinality() <= MAX_FOLLOWED_DELETE_COUNT as u64)
+                .map(|deleted| (counts, deleted)),
             _ => None,
         };
         let start_time = Instant::now();

@@ -48,6 +48,15 @@ impl<'o> MatchOutputs<'o> {
         lanes
     }
 
+    /// Whether there are facets, and rows decide all of them.
+    pub(crate) fn counts_only_lanes(&self, segment: &'o SegmentView) -> bool {
+        self.list_lane_facets(segment).len() == self.count_facets().max(1)
+    }
+
+    pub(crate) fn sorts_by_lane(&self, segment: &SegmentView) -> bool {
+        self.sort_path.is_some_and(|path| FieldView::new(segment, path).lane.is_some())
+    }
+
     fn count_facets(&self) -> usize {
         self.facets.len() + self.ranges.len()
     }
@@ -220,7 +229,7 @@ impl<'a> MatchSet<'a> {
             (_, Some(rows)) if self.count <= count as u64 => return rows.list_ordinals(count),
             (Some(&(field, direction)), Some(rows)) => match &field.prices {
                 Some(prices) => Some(prices.select_top(Candidates::Rows(rows), direction, count)),
-                None => field.lane.and_then(|lane| rows.select_first(lane, direction, count)),
+                None => self.select_first_rows(field, direction, count),
             },
             (_, None) => None,
         };
@@ -231,6 +240,26 @@ impl<'a> MatchSet<'a> {
             return select_top_documents(criteria, &Bitmap::of(&ordinals), count).to_vec();
         }
         ordinals
+    }
+
+    /// The number of rows that [`Self::select_first_rows`] reads.
+    pub fn count_rows(&self) -> u64 {
+        self.rows.as_ref().map_or(0, RowMatches::count_rows)
+    }
+
+    /// Returns ascending documents that include the first `count` in the order of `field`, or all.
+    /// Returns `None` unless the matches have rows that decide that order.
+    pub fn select_first_rows(
+        &self,
+        field: &FieldView<'_>,
+        direction: SortDirection,
+        count: usize,
+    ) -> Option<Vec<u32>> {
+        let rows = self.rows.as_ref()?;
+        match self.count <= count as u64 {
+            true => Some(rows.list_ordinals(count)),
+            false => rows.select_first(field.lane?, direction, count),
+        }
     }
 
     /// Counts the facets of `outputs` that have a lane, in one pass.

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use croaring::Bitmap;
 use foldhash::HashSet;
 use lockstep_index::SegmentView;
-use lockstep_index::columns::{FieldView, SortBound, SortDirection, SortKey};
+use lockstep_index::columns::{FieldView, MatchSet, SortBound, SortDirection, SortKey};
 use lockstep_index::text::DocumentSetBuilder;
 
 use crate::ranking::RankedHit;
@@ -17,6 +17,8 @@ const SELECTION_BATCH_LENGTH: usize = 4096;
 pub(crate) struct Collector<'a, 'r> {
     rules: &'r RuleSet,
     pub capacity: usize,
+    /// Empty, or for each segment all documents that may be offered.
+    pub matches: &'r [MatchSet<'r>],
     hits: BinaryHeap<RankedHit<'a>>,
     /// Whether a cost reaches `rankingScoreThreshold`. True up to some cost and false beyond it.
     is_acceptable: &'r dyn Fn(Cost) -> bool,
@@ -66,6 +68,7 @@ impl<'a, 'r> Collector<'a, 'r> {
         Self {
             rules,
             capacity,
+            matches: &[],
             hits,
             is_acceptable,
             least_rejected_cost: NO_MATCH,
@@ -148,6 +151,10 @@ impl<'a, 'r> Collector<'a, 'r> {
         let rule = &self.rules.sort_rules[0];
         let bound = segment.sort_fields[0].resolve_bound(key, rule.criterion.get_direction())?;
         Some(SortThreshold { min_cost: leading_cost << rule.shift, bound })
+    }
+
+    pub fn get_matches(&self, segment: &SortedSegment<'_>) -> Option<&'r MatchSet<'r>> {
+        self.matches.get(segment.index)
     }
 
     /// Offers pairs of a cost and an ordinal, the cheapest first, so that few others enter the heap.

@@ -19,6 +19,11 @@ use crate::ranking::score::rules::{Cost, NO_MATCH, NO_TITLE, remove_title_length
 /// remaining candidates.
 const SORT_DRIVER_COST: u64 = 12;
 const MIN_NARROWED_COUNT: u64 = 256;
+/// Selecting the first matches in sort order from this many rows costs as much as scanning a candidate.
+const SORTED_ROWS_PER_CANDIDATE: u64 = 32;
+/// The first matches in sort order are offered in growing numbers, from this many for each hit.
+const SORTED_MATCHES_PER_HIT: usize = 2;
+const SORTED_MATCH_GROWTH: usize = 4;
 /// A step turns to another level at most this many times.
 const MAX_ABANDONED_COUNT: usize = 2;
 /// One step offers all leading levels with at most this many documents.
@@ -61,6 +66,7 @@ pub(crate) struct Step<'t, 'a, 's, 'r> {
     scratch: &'t mut Scratch,
     /// Present while the step may be abandoned.
     trial: Option<Trial>,
+    has_tried_sort_order: bool,
 }
 
 impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
@@ -69,7 +75,7 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
         collector: &'t mut Collector<'a, 'r>,
         (work, scorer, scratch): (&'t WorkContext, &'t mut Scorer, &'t mut Scratch),
     ) -> Self {
-        Self { search, collector, work, scorer, scratch, trial: None }
+        Self { search, collector, work, scorer, scratch, trial: None, has_tried_sort_order: false }
     }
 
     /// Offers some documents, and raises the lower bound of the search.
@@ -296,6 +302,8 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
             let remaining_count = scope.later_count.map_or(0, |count| count + unread_count);
             if let Some(documents) = self.narrow_by_sort_key(remaining_count) {
                 return Ok(Outcome::Narrowed(documents));
+            } else if is_sorted && self.scan_in_sort_order(remaining_count)? {
+                return Ok(Outcome::Narrowed(Vec::new()));
             } else if scope.bounds.lower_bound >= limit {
                 return Ok(Outcome::Scanned);
             } else if scope.ends_at_tie
@@ -318,6 +326,49 @@ impl<'t, 'a, 's, 'r> Step<'t, 'a, 's, 'r> {
                 (scan, planned_limit) = (self.create_scan(&scope, limit, scan.next_ordinal), limit);
             }
         }
+    }
+
+    /// If only the sort key can still make a document win, offers the matches in that order from their
+    /// rows, for as long as that costs less than `remaining_count` candidates. Unlike the postings of
+    /// [`Self::narrow_by_sort_key`], the rows have no documents of other categories with earlier keys.
+    /// Returns whether the search is finished.
+    fn scan_in_sort_order(&mut self, remaining_count: u64) -> Result<bool, WorkError> {
+        let SegmentSearch { segment, lower_bound, .. } = *self.search;
+        let Some(matches) = self.collector.get_matches(segment) else { return Ok(false) };
+        let selection_cost = matches.count_rows() / SORTED_ROWS_PER_CANDIDATE + MIN_NARROWED_COUNT;
+        let is_affordable =
+            |count: usize| selection_cost + count as u64 * SORT_DRIVER_COST < remaining_count;
+        let mut count = self.collector.capacity.saturating_mul(SORTED_MATCHES_PER_HIT);
+        count = count.min(matches.count_documents() as usize);
+        if self.has_tried_sort_order
+            || !is_affordable(count)
+            || self
+                .collector
+                .find_sort_threshold(segment)
+                .is_none_or(|it| lower_bound < it.min_cost)
+        {
+            return Ok(false);
+        }
+        self.has_tried_sort_order = true;
+        let direction = self.collector.iterate_directions().next().expect("there is a sort rule");
+        while is_affordable(count)
+            && let Some(mut first) =
+                matches.select_first_rows(&segment.sort_fields[0], direction, count)
+            && is_affordable(first.len())
+        {
+            let trial = self.trial.take();
+            self.scan_documents(Some(Union::from_run(Run::Array(&first))), 0, None)?;
+            self.trial = trial;
+            let (offered_count, threshold) =
+                (first.len(), self.collector.find_sort_threshold(segment));
+            threshold.inspect(|it| it.bound.retain_matches(&mut first));
+            // If one of the first `count` matches is beyond the bound, all later ones are.
+            if first.len() < count || offered_count as u64 == matches.count_documents() {
+                return Ok(true);
+            }
+            count = offered_count * SORTED_MATCH_GROWTH;
+        }
+        Ok(false)
     }
 
     /// The documents that can still win by their sort key, if they are few against `remaining_count`.

@@ -1,6 +1,7 @@
 //! The ranking rules of one search, compiled into the layout of a [`Cost`], and what each kind of
 //! match costs. journal/relevance.md has the measurements behind the numbers.
 
+use lockstep_index::columns::MatchSet;
 use lockstep_index::filter::{Filter, SplitFilter};
 use lockstep_index::{ProximityPrecision, RankingRule, Settings};
 
@@ -14,6 +15,8 @@ use crate::request::ExcludedAttributes;
 pub struct PageRequest<'a> {
     /// For each segment, the live documents that pass the request's and the tenant's filter.
     pub filters: Option<&'a [SplitFilter<'a>]>,
+    /// Empty, or for each segment all matches that pass `filters`. They affect only the speed.
+    pub matches: &'a [MatchSet<'a>],
     /// Its element conditions select the values that sort rules compare.
     pub element_filter: Option<&'a Filter>,
     pub sort: &'a [SortCriterion],

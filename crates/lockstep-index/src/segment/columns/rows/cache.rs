@@ -92,6 +92,21 @@ impl CachedRows {
         segment.columns().caches.row_sets.get(&key).is_some()
     }
 
+    /// Whether the set `key` is cached, or [`Self::find`] would cache its `row_count` rows with `lanes`.
+    /// That counts as a request for it.
+    pub fn admit_set(
+        segment: &SegmentView,
+        key: CacheKey,
+        row_count: usize,
+        lanes: LaneSet,
+    ) -> bool {
+        let cache = &segment.columns().caches.row_sets;
+        let row_bytes = size_of::<u32>() + lanes.iterate().count() * size_of::<u16>();
+        cache.can_hold(segment.document_count(), row_count * row_bytes)
+            && (Self::is_cached(segment, key)
+                || cache.would_admit(&key, MIN_REQUEST_COUNT, SAVED_NANOS_PER_BYTE))
+    }
+
     /// Returns the current rows of the set `key`. If they are not cached but worth it,
     /// `list_ordinals` supplies the set. It returns `None` if it was canceled.
     pub fn find(
@@ -157,7 +172,8 @@ impl CachedRows {
         let outdated = lanes.iterate().filter(|&lane| apply_changes(lane).is_none()).collect();
         self.rows.gather_lanes(segment, outdated);
         let max_cost = ordinals.len() / ROWS_PER_LOGGED_DELETE;
-        match segment.live.log.list_deletes_since(self.live_set_id, max_cost) {
+        let deleted = segment.live.log.list_deletes_since(self.live_set_id, max_cost);
+        match deleted.filter(|deleted| deleted.cardinality() <= max_cost as u64) {
             None => self.live_mask = create_live_mask(segment, &ordinals).into(),
             Some(deleted) => {
                 for position in find_positions(&ordinals, &deleted.to_vec()).flatten() {

@@ -53,6 +53,11 @@ impl RowMatches {
         self.parts.iter().map(|(_, mask)| count_set_bits(mask) as u64).sum()
     }
 
+    /// Includes the rows that do not match.
+    pub fn count_rows(&self) -> u64 {
+        self.parts.iter().map(|(rows, _)| rows.ordinals.len() as u64).sum()
+    }
+
     /// Returns the first `count` ordinals, or all, in ascending order.
     pub fn list_ordinals(&self, count: usize) -> Vec<u32> {
         let lists = self.parts.iter().map(|(rows, mask)| {

@@ -1,0 +1,61 @@
+# The storefront's slowest requests
+
+## Problem
+
+On one index of 6 million listings, a step passed at 0.3-0.4 of the peak throughput, where the reference mix passes at 0.75. Each
+kind of request must meet the 20 ms by itself, and on one thread the p99 of a kind was already 6.4-9.8 ms, without any queue.
+
+## Method
+
+`time_searches` ran the storefront mix on 6 million listings after one 300 MB feed, with an update task after every 600 requests.
+`perf record -g` sampled it, and each sample was assigned to the request that ran at its time, which gives a profile of any subset.
+The machine had a load average of 40-250 and a tmpfs without huge pages, and equal runs differed by up to 50%. So each comparison ran
+both builds at once on one core. Their responses had equal checksums in every run.
+
+| The slowest 2-3% of | Mean, ms | Cause |
+| --- | --- | --- |
+| Category pages | 9.5 | 68%: the query for the top-level categories has only a price range and `position IN [any, ...]`. Half of the segment matches, so it took bitmaps, and then read a forward array |
+| Refined text searches | 7.7 | 65%: ranking under a price sort. `brake pad` has 500,000 ties, and each had its price tested. The bound on the price never drove the scan, because millions of other parts are cheaper |
+| Keystrokes | 7.2 | 69%: the first count of a broad text, such as `2001 f`. A text with a number was counted again after every price change, because its cache key named the overlay of the prices |
+
+The parts of a multi-search running one after another were no cause: in each slow request one query took most of the time.
+
+## Each change by itself
+
+Thread CPU time in µs, on the requests of the mix that the change concerns. One run each, unless it lists three.
+
+| Change | Requests | Mean before; after | p99 before; after |
+| --- | --- | --- | --- |
+| The cached rows of an unselective value drive a conjunction | Category pages with a range and `any` | 6,075; 2,369 | 10,954; 4,986 |
+| Ranking takes the first matches in sort order from their rows, in growing numbers | Two words, filtered and sorted | 2,962; 1,573 | 13,405; 4,266 |
+| A sorted text without a filter uses cached rows instead of a summary | Four frequent names, sorted | 6,357; 1,881 | 10,460; 3,613 |
+| The base of a text omits the matches in updated fields, which are cached apart | Years and makes, with an update every 20 requests | 3,098; 641 | 27,457; 6,166 |
+| | The same, every 600 requests | 248; 228 | 363; 405 |
+| The delete log keeps a large entry as a bitmap, so more summaries follow a feed | The first 1,000 keystrokes after a feed | 1,861; 1,581 | |
+| A short value is highlighted once for each page, and a code is compared only up to its first difference (together) | Text with a vehicle | 1,038, 804, 761; 994, 781, 742 | 4,472, 3,104, 3,057; 3,704, 2,720, 2,769 |
+
+No new structure is on the heap. The rows of `position = any` are an ordinary entry of the cache pool, about 20 MB here. If the pool cannot
+hold such an entry, the search takes the bitmaps as before.
+
+## Failures
+
+- Leaving updated fields out of the base, without caching the remaining matches, made those searches 3.9 times as slow between rare
+  updates: `20` is the start of 300,000 prices.
+- One pass for all ranges of a histogram's window, and a scalar count of its few rows, gained 0.5% of a category page in three runs. It was removed.
+- Wrong guess: the overlay was to make gathering rows slow. Three quarters of that function's samples wait for the stored row.
+
+## What is left
+
+Shares of the mix after 40,000 requests. No function has 6%.
+
+| Share | Work | Least work |
+| --- | --- | --- |
+| 21% | Hits. A vehicle's listings have up to 200 fitments, and every attribute is highlighted | One pass over the bytes of 20 documents; now there are about three |
+| 16% | First counts of broad texts, which are the slowest 1% of keystrokes | A cache line for each match. A year with the start of a make has tens of thousands of spellings, so most are new |
+| 19% | Selecting rows and counting them | About 20 passes over the columns of a category group, of which a fifth repeat an earlier query of the request |
+| 12% | Terms of the query, in every segment | |
+| 9% | Ranking | |
+| 6% | Merging facet values | |
+
+Not built: bit-sliced copies of small facets, which by estimate count a set of over 400,000 documents three times as fast. Such sets are a
+third of the first counts, and a facet in count order still needs every row.
