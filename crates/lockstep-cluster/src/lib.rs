@@ -44,5 +44,5 @@ pub use shard_status::{CriticalZone, PendingShardStatus, ShardStatus};
 pub use status::{ClusterStatus, MemberStatus, NodeStatus, PayloadStoreStatus, QueuedWriteStatus};
 pub use write::{
     ClientConnection, ClientState, HeldTask, MAX_UNLISTED_WRITE_COUNT, TaskRequest,
-    build_unknown_outcome_error,
+    WriteSetReceiver, build_unknown_outcome_error,
 };

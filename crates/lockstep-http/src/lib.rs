@@ -62,6 +62,8 @@ pub struct Api {
     executor: Executor,
     search_admission: admission::SearchAdmission,
     parse_budget: admission::parse_budget::ParseBudget,
+    /// Limits the ids that this node keeps of its uploads.
+    write_set_budget: lockstep_types::MemoryBudget,
     /// What all keys together are using.
     usage: Arc<admission::Usage>,
     connections: connections::ConnectionTable,
@@ -91,6 +93,7 @@ impl Api {
             )?,
             executor,
             parse_budget: admission::parse_budget::ParseBudget::new(&config.memory_budget),
+            write_set_budget: write::create_write_set_budget(&config.memory_budget),
             usage: Arc::default(),
             connections: Default::default(),
             metrics: metrics::Metrics::new(),

@@ -1,20 +1,19 @@
-//! Task submission (P1), with validation of document payloads while they stream to the cluster.
+//! Task submission (P1).
 
+mod documents;
 pub(crate) mod id_list;
 mod validation;
+mod write_sets;
 
-use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{SinkExt, StreamExt};
 use hyper::StatusCode;
 use lockstep_cluster::{ClientState, TaskRequest, WritePermit};
-use lockstep_ingest::payload::PayloadValidator;
 use lockstep_tasks::{MAX_TASK_RECORD_BYTES, TaskOperation, TaskStatus, TaskType};
 use lockstep_types::{ApiError, ErrorCode, TaskUid};
 use schemars::JsonSchema;
@@ -23,18 +22,15 @@ use serde_json::{Value, json};
 use strum::VariantNames;
 use tokio::sync::watch;
 
-use self::validation::{MAX_JOB_CHUNK_COUNT, validate_chunks};
+pub(crate) use self::documents::submit_documents;
+pub(crate) use self::write_sets::create_write_set_budget;
 use crate::Api;
-use crate::config::{MAX_CUSTOM_METADATA_BYTES, MAX_SMALL_BODY_BYTES};
+use crate::config::MAX_CUSTOM_METADATA_BYTES;
 use crate::request::Request;
-use crate::request::body::BodyReader;
 use crate::response::{ApiResult, api_error, build_json_response};
 use crate::timestamp::{DateTimeText, format_timestamp};
 use crate::write_connection::WriteConnection;
 
-/// The rest of a payload is validated on spare cores, because validation at network speed
-/// would take a whole core from searches.
-const MAX_FOREGROUND_VALIDATION_BYTES: usize = 2 << 20;
 /// Upper bound of the fixed fields of a task record.
 const TASK_RECORD_OVERHEAD_BYTES: usize = 160;
 
@@ -208,125 +204,6 @@ pub(crate) async fn submit_stream(
 
 fn build_aborted_error() -> ApiError {
     api_error!(ErrorCode::MalformedPayload, "The upload was aborted.")
-}
-
-/// A document payload that is being received and validated.
-struct DocumentUpload<'a> {
-    body: &'a mut BodyReader,
-    api: &'a Api,
-    max_payload_bytes: u64,
-    validated_bytes: usize,
-    /// `None` after the end of the body.
-    validator: Option<PayloadValidator>,
-    /// Set once the whole body is valid.
-    document_count: Arc<OnceLock<u64>>,
-}
-
-impl DocumentUpload<'_> {
-    async fn read_valid_chunk(&mut self) -> ApiResult<Option<Bytes>> {
-        let Some(mut validator) = self.validator.take() else { return Ok(None) };
-        let chunk = self.body.read_chunk(self.max_payload_bytes).await?;
-        match &chunk {
-            Some(chunk) => {
-                self.validated_bytes += chunk.len();
-                validator.push_chunk(chunk)?;
-                self.validator = Some(validator);
-            }
-            None => drop(self.document_count.set(validator.finish()?)),
-        }
-        Ok(chunk)
-    }
-
-    /// Sends the remaining chunks until `sender` is closed. A chunk may be sent before it is validated.
-    async fn send_chunks(mut self, mut sender: mpsc::Sender<Bytes>) -> ApiResult<()> {
-        while self.validated_bytes < MAX_FOREGROUND_VALIDATION_BYTES {
-            let Some(chunk) = self.read_valid_chunk().await? else { return Ok(()) };
-            if sender.send(chunk).await.is_err() {
-                return Ok(());
-            }
-            // Other connections of this worker wait for at most one chunk's validation.
-            tokio::task::yield_now().await;
-        }
-        let Some(validator) = self.validator else { return Ok(()) };
-        let (mut validation_sender, chunks) = mpsc::channel(MAX_JOB_CHUNK_COUNT);
-        let mut validation = pin!(validate_chunks(self.api.node.runtime(), validator, chunks));
-        let send_body = async {
-            while let Some(chunk) = self.body.read_chunk(self.max_payload_bytes).await? {
-                let copy = validation_sender.send(chunk.clone());
-                if copy.await.and(sender.send(chunk).await).is_err() {
-                    return Ok(false);
-                }
-            }
-            ApiResult::Ok(true)
-        };
-        let is_complete = tokio::select! {
-            biased;
-            Err(error) = &mut validation => return Err(error),
-            is_complete = send_body => is_complete?,
-        };
-        if is_complete {
-            drop(validation_sender);
-            let _ = self.document_count.set(validation.await?);
-        }
-        Ok(())
-    }
-}
-
-/// Registers a document write whose payload is the request body.
-pub(crate) async fn submit_documents(
-    api: &Api,
-    request: &mut Request,
-    task: TaskRequest,
-    validator: PayloadValidator,
-    max_payload_bytes: u64,
-) -> ApiResult {
-    let write = build_pending_write(request, task)?;
-    let declared_bytes = request.body.declared_bytes();
-    let document_count = Arc::new(OnceLock::new());
-    let mut upload = DocumentUpload {
-        body: &mut request.body,
-        api,
-        max_payload_bytes,
-        validated_bytes: 0,
-        validator: Some(validator),
-        document_count: document_count.clone(),
-    };
-    // A small body is complete and valid before the cluster sees it.
-    let mut first_bytes = Vec::new();
-    while first_bytes.len() as u64 <= MAX_SMALL_BODY_BYTES
-        && let Some(chunk) = upload.read_valid_chunk().await?
-    {
-        first_bytes.extend_from_slice(&chunk);
-    }
-    let (mut sender, receiver) = mpsc::channel(2);
-    if document_count.get().is_some() {
-        sender.close_channel();
-    } else if write.task.idempotency_key.is_none() {
-        // A retry is exempt, because its task may already be registered.
-        api.node.replica().retention.admit_write(declared_bytes)?;
-    }
-
-    // The channel also closes when the client disconnects, which must not register a prefix.
-    let final_count = document_count.clone();
-    let completeness_check = futures::stream::iter([()]).filter_map(move |()| {
-        std::future::ready(final_count.get().is_none().then(|| Err(build_aborted_error())))
-    });
-    let chunks = futures::stream::iter([first_bytes.into()]).chain(receiver);
-    let payload = chunks.map(Ok).chain(completeness_check).boxed();
-    let build_details =
-        move || json!({"receivedDocuments": document_count.get(), "indexedDocuments": null});
-    let mut submission = pin!(start_submission(
-        api,
-        request.route.success_status,
-        write,
-        Some(payload),
-        build_details
-    ));
-    tokio::select! {
-        biased;
-        Err(error) = upload.send_chunks(sender) => Err(error),
-        result = &mut submission => result,
-    }
 }
 
 #[cfg(test)]

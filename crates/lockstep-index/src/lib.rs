@@ -49,6 +49,7 @@ use segment::schema;
 pub use segment::{FloorTable, SegmentView, columns, scalars, text};
 pub use settings::*;
 pub use totals::GlobalTotals;
+pub use update::WriteSetReader;
 pub use version::{DocumentAddress, IndexStats, IndexTable, IndexView, MetadataCopy, Version};
 pub use versioning::validate_version;
 

@@ -151,6 +151,12 @@ pub trait IndexEngine: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Returns what `read_write_set` takes from the published version, or `None` if it would return
+    /// `None` for every payload.
+    fn get_write_set_rules(&self, _operation: &IndexOperation) -> Option<crate::WriteSetRules> {
+        None
+    }
+
     /// Whether the index has a primary key in the version that `read_write_set` uses.
     fn has_primary_key(&self, _index_uid: &str) -> bool {
         false

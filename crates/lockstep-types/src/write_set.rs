@@ -2,6 +2,10 @@
 
 use std::num::NonZeroU64;
 
+use serde::{Deserialize, Serialize};
+
+use crate::MemoryReservation;
+
 /// The hash of a document's id, and the hash of its version if the write gives it one.
 pub type WriteSetEntry = (u64, Option<NonZeroU64>);
 
@@ -52,6 +56,35 @@ impl WriteSet {
                             || remaining.binary_search(&(id, version)).is_ok())
                 })
             })
+    }
+}
+
+/// The metadata of an index on which the write set of a payload depends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteSetRules {
+    /// `None` if the first document decides it.
+    pub primary_key: Option<String>,
+    pub version_attribute: Option<String>,
+}
+
+/// A write set that was read during an upload. It is the union of `runs`, which were sorted as their
+/// documents arrived.
+#[derive(Debug, Default)]
+pub struct UploadWriteSet {
+    pub rules: WriteSetRules,
+    pub primary_key: String,
+    pub runs: Vec<WriteSet>,
+    pub reservations: Vec<MemoryReservation>,
+}
+
+impl UploadWriteSet {
+    /// A run is sorted in a third of a millisecond, and sent in a message of under 320 KiB.
+    pub const MAX_RUN_LENGTH: usize = 1 << 14;
+
+    /// As [`WriteSet::conflicts_with`].
+    pub fn conflicts_with(&self, other: &WriteSet) -> bool {
+        self.primary_key != other.primary_key
+            || self.runs.iter().any(|run| run.conflicts_with(other))
     }
 }
 

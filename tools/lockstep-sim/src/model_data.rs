@@ -1,6 +1,6 @@
 //! The indexes, bodies and records that the clients, the model engine and the checker share.
 
-use lockstep_types::{Digest, TimestampMicros};
+use lockstep_types::{Digest, TimestampMicros, WriteSetRules};
 use serde::{Deserialize, Serialize};
 
 pub const VALID_INDEX: &str = "parts";
@@ -29,6 +29,10 @@ pub fn parse_document_id(body: &[u8]) -> Option<u64> {
     let rest = body.strip_prefix(PAYLOAD_MARKER.as_bytes())?;
     let digits = rest.iter().take_while(|byte| byte.is_ascii_digit());
     Some(digits.map(|digit| u64::from(digit - b'0')).sum::<u64>() % 3)
+}
+
+pub fn create_write_set_rules() -> WriteSetRules {
+    WriteSetRules { primary_key: Some("id".into()), version_attribute: None }
 }
 
 pub fn compute_hash(content: &[u8]) -> Digest {

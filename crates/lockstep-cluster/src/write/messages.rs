@@ -9,6 +9,7 @@ use lockstep_types::{ApiError, ErrorCode, IndexOperation, TaskUid};
 use serde::{Deserialize, Serialize};
 
 use super::arrival::ArrivalClaim;
+use super::upload_write_sets::WriteSetId;
 use crate::ClusterConfig;
 use crate::apply::{Preparer, TaskCost};
 use crate::replica::ReplicaContext;
@@ -90,6 +91,9 @@ pub(super) struct Submission {
     /// The hash of the client's idempotency key for a reserved write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reserved_key: Option<[u8; 16]>,
+    /// Names the write set that the submitter reads from the body. Release 0.4.0 reads none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_set_id: Option<WriteSetId>,
 }
 
 impl Submission {

@@ -12,6 +12,8 @@
 //!    position. The leader stores the payload meanwhile.
 //! 3. **Listing.** A write that takes long, or waits for one that does, is *listed* in the logged
 //!    queue, which a new leader inherits. Later writes pass it unless they conflict with it.
+//!    The submitter reads the ids of a large body during its upload ([`upload_write_sets`]), so that
+//!    is known without a copy of the payload.
 //! 4. **Check.** Each write has bounds of the time at which its last byte arrived ([`arrival`]). It is
 //!    refused if a conflicting task may have arrived later. No write is ever moved.
 //! 5. **Registration.** The leader appends `RegisterTask`, and answers once that is applied.
@@ -29,12 +31,16 @@
 //! | The client disconnects, or the write waits over 2 s in a paused node or in transit | Refused with `write_overtaken`, unless its position is confirmed |
 //! | The submitter answers over 200 ms late (plus 1 s for each 2 MB of payload), another write waits, and the submitter has already delayed others by 1 s | Refused with `write_overtaken` |
 //! | The submitter is silent for a lease period, or for 5 s after a leader change (0.5 s if it has restarted or been silent for 4 s) | Removed from the queue, and never registered |
+//! | Another write waits, and the submitter does not answer a new leader for a lease period (0.5 s if it was the previous leader) | The same |
+//! | Copying the payload keeps failing for 1 s while another write waits | Refused with `write_overtaken` |
 //! | The body is still being processed, and the submitter is that silent, or its disk takes over 1 s plus 1 s for each 2 MB | Later writes stop waiting. The write keeps its arrival time, and may take a new position under a new `requestId` |
 //!
 //! # Waits beyond the conflict table of docs/api.md
 //!
 //! - A write of documents waits for earlier ones whose ids are still being read. Until its index has a
 //!   primary key, it also waits for those that would set another one.
+//! - The ids of a large body are read only from its stored copy if its node had another primary key or
+//!   `versionAttribute` than will apply, runs release 0.4.0, or holds ids of a quarter of its memory budget.
 //! - Settings changes and writes of 8 MiB or more are prepared one at a time in each index. A settings
 //!   change yields once to such a write if others wait for that write.
 //! - A write's cost depends on its index. So after a swap, an index update, a settings change or a
@@ -65,6 +71,7 @@ mod messages;
 mod pause;
 mod registrar;
 mod submitter;
+mod upload_write_sets;
 
 use std::sync::Arc;
 
@@ -76,6 +83,7 @@ pub(crate) use submitter::Writer;
 pub use submitter::{
     ClientConnection, ClientState, HeldTask, TaskRequest, build_unknown_outcome_error,
 };
+pub use upload_write_sets::WriteSetReceiver;
 
 use crate::background_tasks::BackgroundTasks;
 use crate::node_context::NodeContext;

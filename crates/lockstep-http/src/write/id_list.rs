@@ -1,5 +1,6 @@
 //! Deletions by id. A long list is decompressed and validated while its write holds a position.
 
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use lockstep_types::IndexOperation;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::write_sets::PendingWriteSet;
 use super::{build_aborted_error, build_pending_write, start_submission, submit_task};
 use crate::Api;
 use crate::config::MAX_ID_LIST_BODY_BYTES;
@@ -52,7 +54,9 @@ pub(crate) async fn submit_deletion_body(
         let ids_json = request.body.finish_json_text(prefix, MAX_ID_LIST_BODY_BYTES).await?;
         return submit_deletion(api, request, operation, ids_json).await;
     }
-    let write = build_pending_write(request, TaskRequest::new(TaskOperation::Index(operation)))?;
+    let task = TaskRequest::new(TaskOperation::Index(operation));
+    let mut write = build_pending_write(request, task)?;
+    let write_set = PendingWriteSet::announce_set(api, request, &mut write.task);
     let (id_count, (sender, receiver)) = (Arc::new(OnceLock::new()), oneshot::channel());
     let payload = receiver.map(|ids| ids.map_err(|_| build_aborted_error())).into_stream().boxed();
     let final_count = id_count.clone();
@@ -63,6 +67,20 @@ pub(crate) async fn submit_deletion_body(
     let validate = move || count_valid_ids(&ids_json).map(|count| (count, ids_json));
     let (count, ids_json) = api.node.runtime().run_blocking(Priority::Foreground, validate).await?;
     id_count.get_or_init(|| count);
-    drop(sender.send(ids_json));
-    submission.await
+    drop(sender.send(ids_json.clone()));
+    let publish_write_set = async {
+        let write_set = write_set?;
+        let mut reader = write_set.create_reader().await?;
+        let read = move || {
+            reader.add_deleted_ids(&ids_json);
+            reader.finish_write_set([])
+        };
+        write_set.publish_set(api.node.runtime().run_blocking(Priority::Foreground, read).await);
+        None::<Infallible>
+    };
+    tokio::select! {
+        biased;
+        result = submission => result,
+        Some(never) = publish_write_set => match never {},
+    }
 }

@@ -2,12 +2,12 @@
 
 use super::shard_batches::ComputedBatch;
 use super::{Engine, MIN_PARALLEL_PAYLOAD_BYTES, get_payload_size};
-use crate::update::{estimate_preparation_bytes, read_write_set};
+use crate::update::{estimate_preparation_bytes, get_write_set_rules, read_write_set};
 use crate::{catch_failures, shards};
 use lockstep_types::{
     AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
     EngineError, IndexEngine, IndexFile, IndexOperation, Placement, ShardContext, ShardId,
-    ShardReport, ShardSplit, Verdict, VerifiedPayload, WriteSet,
+    ShardReport, ShardSplit, Verdict, VerifiedPayload, WriteSet, WriteSetRules,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -62,6 +62,10 @@ impl IndexEngine for Engine {
             ..MIN_PARALLEL_PAYLOAD_BYTES => Ok(read()),
             size_bytes => self.components.preparer.read_payload(size_bytes, read),
         })
+    }
+
+    fn get_write_set_rules(&self, operation: &IndexOperation) -> Option<WriteSetRules> {
+        get_write_set_rules(&*self.components.publisher.get_version()?, operation)
     }
 
     fn has_primary_key(&self, index_uid: &str) -> bool {

@@ -21,6 +21,7 @@ mod resolve;
 mod scan;
 mod summary;
 mod write;
+mod write_set;
 
 use std::io;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ use self::change::DocumentChange;
 use self::combined::apply_combined_tasks;
 pub(crate) use self::preparation::*;
 pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
+pub(crate) use self::write_set::read_write_set;
+pub use self::write_set::{WriteSetReader, get_write_set_rules};
 use crate::changes::ChangedIds;
 use crate::merge::{MergePolicy, plan_merges};
 use crate::migration::TaskRules;

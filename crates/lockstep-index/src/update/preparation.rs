@@ -1,30 +1,21 @@
-//! The work on a task before it is registered: its cost, its ids, and its result on the published
+//! The work on a task before it is registered: its cost, and its result on the published
 //! version.
 
 use std::io;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 pub(crate) use lockstep_types::MIN_BULK_INPUT_BYTES;
-use lockstep_types::{
-    ApiError, DocumentFormat, IndexOperation, VerifiedPayload, WriteMethod, WriteSet,
-};
+use lockstep_types::{ApiError, DocumentFormat, IndexOperation, VerifiedPayload, WriteMethod};
 
-use super::change::{DocumentChange, select_primary_key};
-use super::keyed_payload::IdList;
+use super::change::DocumentChange;
 use super::rebase::PreparedChange;
 use super::reindex::PreparedSettings;
 use crate::migration::TaskRules;
 use crate::payload::{DocumentPayload, RecordConverter};
-use crate::segment::hash_document_id;
 use crate::storage::FileStore;
 use crate::task_error::split_error;
 use crate::version::Partition;
-use crate::versioning::{WriteVersion, parse_version, read_version};
-use crate::{
-    IndexView, PriceListFormat, Settings, SettingsPatch, Version, extract_document_id,
-    iterate_fields,
-};
+use crate::{IndexView, PriceListFormat, Settings, SettingsPatch, Version, iterate_fields};
 
 /// Indexing a byte of JSON costs about as much as reading this many of a stored document.
 const READ_BYTES_PER_INDEXED_BYTE: u64 = 16;
@@ -284,62 +275,4 @@ fn changes_text(index: &IndexView, format: DocumentFormat, payload: &VerifiedPay
             name != primary_key && index.schema.changes_text(primary_key, &name, None, field.value)
         })
     })
-}
-
-/// Returns the ids and versions that a task writes, or `None` if they are unknown. A row has no
-/// version in the set if its result depends on the order of arrival: under `skipCreation`, or with a
-/// dotted key, which changes part of a field whose version covers all of it.
-pub(crate) fn read_write_set(
-    version: &Version,
-    operation: &IndexOperation,
-    payload: &VerifiedPayload,
-) -> Option<WriteSet> {
-    let index = get_target_index(version, operation);
-    let attribute = index.settings().version_attribute.as_deref();
-    let hash_version = |version: WriteVersion| NonZeroU64::new(version.compute_hash());
-    let fixed_version =
-        operation.get_version().map(parse_version).transpose().ok()?.map(|(_, version)| version);
-    match operation {
-        IndexOperation::WriteDocuments {
-            format,
-            primary_key,
-            skip_creation,
-            full_feed: None,
-            ..
-        } => {
-            let documents = DocumentPayload::split(*format, payload.bytes.clone()).ok()?;
-            let primary_key =
-                select_primary_key(&index, primary_key.as_deref(), &documents).ok()??;
-            if attribute.is_none() && fixed_version.is_none() {
-                let entries = documents.map_ids(&primary_key, |id| (hash_document_id(id), None));
-                return Some(WriteSet::new(primary_key, entries.ok()?.concat()));
-            }
-            let entries = documents.visit_documents(|entries: &mut Vec<_>, _, document| {
-                let row_version =
-                    attribute.map(|name| read_version(document, name)).transpose()?.flatten();
-                let version =
-                    fixed_version.or(row_version.map(|(_, version)| version)).filter(|_| {
-                        !skip_creation
-                            && !iterate_fields(document).any(|it| it.name().contains('.'))
-                    });
-                entries.push((
-                    hash_document_id(extract_document_id(document, &primary_key)?),
-                    version.and_then(hash_version),
-                ));
-                Ok(())
-            });
-            Some(WriteSet::new(primary_key, entries.ok()?.concat()))
-        }
-        IndexOperation::DeleteDocumentsById { .. } => {
-            let ids = IdList::parse((*payload.bytes).as_ref()).ok()?;
-            let create_entry = |position| {
-                (hash_document_id(ids.get_id(position)), fixed_version.and_then(hash_version))
-            };
-            Some(WriteSet::new(
-                index.primary_key()?.to_owned(),
-                (0..ids.get_length()).map(create_entry).collect(),
-            ))
-        }
-        _ => None,
-    }
 }

@@ -31,4 +31,5 @@ mod version_2_filters;
 mod version_order;
 mod versions;
 mod write_log;
+mod write_sets;
 mod writes;

@@ -17,7 +17,7 @@ pub use charset::CharsetDecoder;
 pub use documents::{DocumentPayload, PREFETCH_DISTANCE};
 use lockstep_types::{ApiError, DocumentFormat, ErrorCode, SharedBytes};
 pub use rows::{PayloadHeader, PayloadRow, RowOptions, read_payload_rows};
-pub use validator::{PayloadValidator, UncheckedRecords};
+pub use validator::{PayloadValidator, StreamedDocument, UncheckedRecords};
 
 pub use self::csv::CsvRules;
 use self::csv::{AmbiguityCheck, CsvConverter, CsvHeader, CsvSplitter, check_csv_id};

@@ -6,8 +6,8 @@ use lockstep_codec::parallel::yield_periodically;
 use lockstep_types::{ApiError, DocumentFormat};
 
 use super::{
-    CsvRules, RecordConverter, Splitter, TextPosition, WriteContext, check_payload_limits,
-    create_malformed_error,
+    CsvConverter, CsvHeader, CsvRules, RecordConverter, Splitter, TextPosition, WriteContext,
+    check_payload_limits, create_malformed_error,
 };
 
 /// Checks the syntax and limits of a document payload, in memory bounded by the document size
@@ -28,6 +28,21 @@ pub struct PayloadValidator {
     document_count: u64,
 }
 
+/// A valid document of a payload whose later rows are unknown.
+#[derive(Clone, Copy)]
+pub struct StreamedDocument<'a> {
+    /// In canonical form.
+    pub json: &'a str,
+    csv_row: Option<(&'a CsvConverter, &'a CsvHeader)>,
+}
+
+impl StreamedDocument<'_> {
+    /// Whether the complete payload may give the field `name` another value.
+    pub fn has_provisional_value(&self, name: &str) -> bool {
+        self.csv_row.is_some_and(|(converter, header)| converter.has_decimal_mark(header, name))
+    }
+}
+
 /// Complete JSON records whose content is yet to be checked.
 pub struct UncheckedRecords {
     format: DocumentFormat,
@@ -38,13 +53,19 @@ pub struct UncheckedRecords {
 
 impl UncheckedRecords {
     pub fn check_records(self) -> Result<(), ApiError> {
+        self.visit_records(|_| {})
+    }
+
+    /// Like [`Self::check_records`], and passes each valid document to `visit`.
+    pub fn visit_records(self, mut visit: impl FnMut(StreamedDocument)) -> Result<(), ApiError> {
         let mut converter = RecordConverter::default();
         converter.set_format(self.format);
         for (index, record) in self.records.into_iter().enumerate() {
             yield_periodically(index);
-            converter
+            let json = converter
                 .convert_record(&self.bytes, record, None)
                 .map_err(|error| self.position.describe_error(self.format, &self.bytes, error))?;
+            visit(StreamedDocument { json, csv_row: None });
         }
         Ok(())
     }
@@ -71,14 +92,24 @@ impl PayloadValidator {
 
     /// Accepts the next bytes of the payload. A chunk may end anywhere.
     pub fn push_chunk(&mut self, chunk: &[u8]) -> Result<(), ApiError> {
-        if self.append_chunks(&[chunk])? { self.validate_pending(false) } else { Ok(()) }
+        self.visit_chunk(chunk, |_| {})
     }
 
-    /// Like [`Self::push_chunk`], but leaves most of the work on JSON to the result, which another
+    /// Like [`Self::push_chunk`], and passes each document that it validates to `visit`.
+    pub fn visit_chunk(
+        &mut self,
+        chunk: &[u8],
+        visit: impl FnMut(StreamedDocument),
+    ) -> Result<(), ApiError> {
+        if self.append_chunks(&[chunk])? { self.validate_pending(false, visit) } else { Ok(()) }
+    }
+
+    /// Like [`Self::visit_chunk`], but leaves most of the work on JSON to the result, which another
     /// thread can check. Its error precedes those of later calls.
     pub fn split_chunks(
         &mut self,
         chunks: &[impl AsRef<[u8]>],
+        visit: impl FnMut(StreamedDocument),
     ) -> Result<UncheckedRecords, ApiError> {
         let (format, position) = (self.format, self.pending_position);
         let mut result =
@@ -86,7 +117,7 @@ impl PayloadValidator {
         if !self.append_chunks(chunks)? {
             return Ok(result);
         } else if format.is_csv() {
-            return self.validate_pending(false).map(|()| result);
+            return self.validate_pending(false, visit).map(|()| result);
         }
         let (bytes, mut offset) = (std::mem::take(&mut self.pending), 0);
         // Canonical JSON is no longer than its input, whose size is checked.
@@ -122,15 +153,27 @@ impl PayloadValidator {
     }
 
     /// Ends the payload and returns its document count.
-    pub fn finish(mut self) -> Result<u64, ApiError> {
-        self.validate_pending(true)?;
+    pub fn finish(self) -> Result<u64, ApiError> {
+        self.visit_last_documents(|_| {})
+    }
+
+    /// Like [`Self::finish`], and passes each document that it validates to `visit`.
+    pub fn visit_last_documents(
+        mut self,
+        visit: impl FnMut(StreamedDocument),
+    ) -> Result<u64, ApiError> {
+        self.validate_pending(true, visit)?;
         self.splitter
             .check_last_row()
             .map_err(|cause| create_malformed_error(self.format, &cause))?;
         Ok(self.document_count)
     }
 
-    fn validate_pending(&mut self, is_last: bool) -> Result<(), ApiError> {
+    fn validate_pending(
+        &mut self,
+        is_last: bool,
+        mut visit: impl FnMut(StreamedDocument),
+    ) -> Result<(), ApiError> {
         self.converter.set_format(self.format);
         let bytes = &self.pending;
         let describe_error =
@@ -139,12 +182,18 @@ impl PayloadValidator {
         while let Some(record) =
             self.splitter.find_record(bytes, &mut offset, is_last).map_err(describe_error)?
         {
-            let document = self
-                .converter
-                .convert_record(bytes, record, self.splitter.get_csv_header())
-                .map_err(describe_error)?;
+            let header = self.splitter.get_csv_header();
+            let json =
+                self.converter.convert_record(bytes, record, header).map_err(describe_error)?;
+            self.json_bytes += json.len() as u64;
+            visit(match header {
+                Some(header) => {
+                    let csv = &self.converter.csv;
+                    StreamedDocument { json: csv.get_document(), csv_row: Some((csv, header)) }
+                }
+                None => StreamedDocument { json, csv_row: None },
+            });
             yield_periodically(self.document_count as usize);
-            self.json_bytes += document.len() as u64;
             self.document_count += 1;
             check_payload_limits(self.json_bytes, self.document_count)?;
         }

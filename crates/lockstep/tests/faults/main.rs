@@ -39,6 +39,7 @@ mod shard_reads;
 mod shard_recovery;
 mod shard_restores;
 mod shard_survivors;
+mod slow_feeds;
 mod spare_writes;
 mod spares;
 mod undo;

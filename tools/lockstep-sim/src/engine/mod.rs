@@ -258,6 +258,10 @@ impl IndexEngine for ModelEngine {
         Ok(document_id.map(|id| WriteSet::new("id".into(), vec![(id, None)])))
     }
 
+    fn get_write_set_rules(&self, _: &IndexOperation) -> Option<lockstep_types::WriteSetRules> {
+        Some(crate::model_data::create_write_set_rules())
+    }
+
     fn has_primary_key(&self, _: &str) -> bool {
         self.get_version().is_some()
     }

@@ -43,6 +43,7 @@ mod shard_reads;
 mod small_writes;
 mod staleness;
 mod stores;
+mod uploaded_write_sets;
 mod writes;
 
 use std::time::Duration;

@@ -11,8 +11,10 @@ use lockstep_cluster::TaskRequest;
 use lockstep_runtime::Clock;
 
 use super::client_operations::{Response, SMALL_BYTES, create_request};
+use super::uploaded_write_sets::create_write_set;
 use super::{HOST_COUNT, list_links, run_scenario};
 use crate::host::{Outage, STEP_DURATION};
+use crate::model_data::create_write_set_rules;
 use crate::simulation::Simulation;
 
 const FAULT_PERIOD: Duration = Duration::from_secs(12);
@@ -33,11 +35,30 @@ impl Client {
     }
 }
 
-fn send_write(simulation: &Simulation, document_id: u64) -> Client {
+/// Returns a write whose node has read its ids, has read them under other rules, or knows none.
+fn create_request_with_write_set(simulation: &Simulation, document_id: u64) -> TaskRequest {
+    let (mut request, mut rules) = (create_request(), create_write_set_rules());
+    let run_count = simulation.random.choose_item(&[1, 5, 200]);
+    request.client.write_set = Some(match simulation.random.sample_range(0..6) {
+        0 => tokio::sync::watch::channel(None).1,
+        1 => {
+            rules.version_attribute = Some("revision".into());
+            create_write_set(rules, document_id + 1, run_count)
+        }
+        _ => create_write_set(rules, document_id, run_count),
+    });
+    request
+}
+
+fn send_write(simulation: &Simulation, document_id: u64, has_write_set: bool) -> Client {
     let random = &simulation.random;
     let body_bytes =
         random.choose_item(&[[SMALL_BYTES; 10].as_slice(), &[70_000, 140_000]].concat());
-    let (request, body) = simulation.record_request(create_request(), document_id, body_bytes);
+    let (request, body_bytes) = match has_write_set && random.sample_bool(0.3) {
+        true => (create_request_with_write_set(simulation, document_id), 140_000),
+        false => (create_request(), body_bytes),
+    };
+    let (request, body) = simulation.record_request(request, document_id, body_bytes);
     let delay = Duration::from_millis(if random.sample_bool(0.05) { 300 } else { 0 });
     let body = futures::stream::iter(body).then(move |body| async move {
         if !delay.is_zero() {
@@ -96,6 +117,15 @@ fn heal_links(simulation: &Simulation) {
 
 #[test]
 fn no_write_reverts_a_later_one_under_random_delays_pauses_elections_and_clock_errors() {
+    run_random_writes::<false>();
+}
+
+#[test]
+fn no_write_passes_a_conflicting_upload_under_random_faults() {
+    run_random_writes::<true>();
+}
+
+fn run_random_writes<const HAS_WRITE_SETS: bool>() {
     run_scenario(|simulation, _, _| {
         simulation.checker.lock().has_wall_clock_errors = true;
         let (random, mut clients) = (simulation.random.clone(), Vec::<Client>::new());
@@ -109,11 +139,11 @@ fn no_write_reverts_a_later_one_under_random_delays_pauses_elections_and_clock_e
                 client.request.client.is_disconnected.store(true, Ordering::Relaxed);
                 simulation.checker.lock().record_attempt_end(client.get_write_id());
                 if client.response.get().is_none() {
-                    clients.push(send_write(simulation, client.document_id));
+                    clients.push(send_write(simulation, client.document_id, HAS_WRITE_SETS));
                 }
             }
             if random.sample_bool(20.0 * STEP_DURATION.as_secs_f64()) {
-                clients.push(send_write(simulation, random.sample_range(0..3)));
+                clients.push(send_write(simulation, random.sample_range(0..3), HAS_WRITE_SETS));
             }
         });
         heal_links(simulation);

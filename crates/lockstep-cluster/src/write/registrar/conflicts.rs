@@ -52,8 +52,20 @@ pub(super) enum WriteSetState {
     Unread,
     Requested,
     Reading,
+    /// Its submitter has read it under this primary key, and the leader is still copying it.
+    Remote(String),
     /// `None` if the ids cannot be determined.
     Read(Option<WriteSet>),
+}
+
+impl WriteSetState {
+    pub fn get_primary_key(&self) -> Option<&str> {
+        match self {
+            Self::Read(Some(set)) => Some(set.primary_key()),
+            Self::Remote(primary_key) => Some(primary_key),
+            _ => None,
+        }
+    }
 }
 
 /// What a write changes.

@@ -111,6 +111,8 @@ pub(super) struct EntryTimes {
     pub last_attempt_at: Instant,
     /// Until when storing the payload is retried. For a listed write it is set by the first try.
     pub store_deadline: Option<Instant>,
+    /// Since when every failure to store the payload has delayed another write.
+    pub store_failing_since: Option<Instant>,
     /// Since when only other writes keep this unlisted one out of the log.
     pub delayed_since: Option<Instant>,
     pub timer_at: Option<Instant>,
@@ -123,6 +125,7 @@ impl Entry {
             submitted_at: Instant::now(),
             last_attempt_at: Instant::now(),
             store_deadline: None,
+            store_failing_since: None,
             delayed_since: None,
             timer_at: None,
         };

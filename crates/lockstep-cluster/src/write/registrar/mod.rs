@@ -8,6 +8,7 @@ mod entry;
 mod order;
 mod session;
 mod submitter_monitor;
+mod uploaded_set;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

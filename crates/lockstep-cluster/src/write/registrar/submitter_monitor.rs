@@ -11,6 +11,7 @@ use lockstep_tasks::RequestId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::consensus::ClusterView;
 use crate::replica::ReplicaContext;
 use crate::write::messages::embed_process_id;
 
@@ -22,6 +23,8 @@ const MAX_FAILED_PROBE_COUNT: u32 = 4;
 pub(super) struct SubmitterMonitor {
     /// For each queued write, the consecutive probes that its process has not answered.
     failed_probe_counts: Mutex<BTreeMap<RequestId, u32>>,
+    /// The name of the leader before the last one that this node has known.
+    previous_leader: Mutex<Option<String>>,
 }
 
 impl SubmitterMonitor {
@@ -32,10 +35,29 @@ impl SubmitterMonitor {
             .is_some_and(|count| *count >= MAX_FAILED_PROBE_COUNT)
     }
 
+    pub fn is_previous_leader(&self, name: &str) -> bool {
+        self.previous_leader.lock().as_deref() == Some(name)
+    }
+
     /// Never returns.
     pub async fn run(&self, context: &ReplicaContext) {
+        let run_probes = async {
+            loop {
+                join(self.probe_submitters(context), sleep(PROBE_INTERVAL)).await;
+            }
+        };
+        join(run_probes, self.track_leaders(context)).await;
+    }
+
+    async fn track_leaders(&self, context: &ReplicaContext) {
+        let (mut term, mut leader) = (0, None);
         loop {
-            join(self.probe_submitters(context), sleep(PROBE_INTERVAL)).await;
+            let has_new_leader =
+                move |view: &ClusterView| view.term > term && view.get_leader().is_some();
+            let view = context.consensus.wait_for_view(has_new_leader).await;
+            let name = view.get_leader().map(|member| member.name.clone());
+            (term, *self.previous_leader.lock()) =
+                (view.term, std::mem::replace(&mut leader, name));
         }
     }
 

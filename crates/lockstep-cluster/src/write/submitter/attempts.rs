@@ -23,6 +23,7 @@ use crate::write::messages::{
     Intent, Submission, WriteStatus, build_abandoned_error, build_stopped_clock_error,
 };
 use crate::write::registrar::Registrar;
+use crate::write::upload_write_sets::WriteSetId;
 
 /// What the writes of one node share.
 pub(super) struct Submitter {
@@ -43,6 +44,7 @@ pub(super) struct LocalState {
     pub first_attempt: Arc<Mutex<Option<(u64, Duration)>>>,
     /// The term whose leader has the write's content, and needs only heartbeats.
     pub submitted_term: Option<u64>,
+    pub write_set_id: Option<WriteSetId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ impl LeaderRequest for SubmitTask {
         let (Self { submission, local }, context) = (self, &*registrar.context);
         submission.is_heartbeat = local.submitted_term == Some(view.term);
         submission.upload.take_if(|_| submission.is_heartbeat);
+        submission.write_set_id = local.write_set_id;
         let mut first_attempt = local.first_attempt.lock();
         first_attempt.take_if(|(term, _)| *term != view.term);
         let (_, sent_at) = *first_attempt.get_or_insert((view.term, context.get_time()));

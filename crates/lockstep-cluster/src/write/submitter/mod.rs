@@ -31,6 +31,7 @@ use super::messages::{
     get_poll_interval,
 };
 use super::registrar::Registrar;
+use super::upload_write_sets::UploadWriteSets;
 use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Member;
 use crate::leader_call::AttemptError;
@@ -78,6 +79,7 @@ pub(crate) struct Writer {
     pub node: Arc<NodeContext>,
     submitter: Arc<Submitter>,
     stalled_uploads: StalledUploads,
+    write_sets: UploadWriteSets,
 }
 
 impl Writer {
@@ -93,7 +95,8 @@ impl Writer {
         tasks.spawn_with(&submitter, async |it| {
             it.shared_poll.run_polls(&it.node, &it.registrar).await
         });
-        Arc::new(Self { node, submitter, stalled_uploads: Default::default() })
+        let write_sets = UploadWriteSets::start(&node.replica.context);
+        Arc::new(Self { node, submitter, stalled_uploads: Default::default(), write_sets })
     }
 
     /// Runs on the leader of `term`. Returns whether a task or a pending write may have each key.
@@ -147,7 +150,9 @@ impl Writer {
     ) -> Result<TaskSummary, ApiError> {
         let (context, client) = (&self.node.replica.context, request.client.clone());
         let started_at = context.get_time().saturating_sub(client.request_age);
-        let mut local = LocalState { client, started_at, ..Default::default() };
+        let write_set = client.write_set.clone().map(|it| self.write_sets.publish_set(it));
+        let write_set_id = write_set.as_ref().map(|set| set.id);
+        let mut local = LocalState { client, started_at, write_set_id, ..Default::default() };
         self.wait_for_cluster_version().await?;
         let monitor = StagingMonitor::new(&self.stalled_uploads);
         let stage = async {

@@ -14,6 +14,7 @@ use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::write::WriteSetReceiver;
 use crate::write::messages::{Intent, Submission, compute_hash};
 
 /// A client's write, without its body.
@@ -95,6 +96,8 @@ pub struct ClientState {
     /// Receives the bounds of when the request's last byte reached this machine, which may be long
     /// before the body stream ends. If `None`, that was `request_age` ago.
     pub last_byte_time: Option<watch::Receiver<Option<Range<Instant>>>>,
+    /// The ids in the body, if this node reads them. Otherwise the leader reads the stored payload.
+    pub write_set: Option<WriteSetReceiver>,
 }
 
 pub(super) fn build_submission(
@@ -144,6 +147,7 @@ pub(super) fn build_submission(
         validation_error: request.validation_error,
         alternate_request_hash,
         reserved_key: None,
+        write_set_id: None,
     }))
 }
 

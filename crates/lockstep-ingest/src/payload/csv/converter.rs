@@ -6,7 +6,7 @@ use super::header::{Column, ColumnType, CsvHeader};
 use super::row_parser::RowParser;
 use super::{CsvRules, reject};
 use crate::document::{DecimalMark, NumberSpelling};
-use crate::document::{RawField, SyntaxError, is_json_number};
+use crate::document::{RawField, SyntaxError, is_json_number, unescape_string};
 use crate::payload::{check_document_size, decode_utf8};
 
 /// Converts the rows of one payload.
@@ -59,6 +59,22 @@ impl CsvConverter {
         self.output.push(b'}');
         check_document_size(self.output.len())?;
         decode_utf8(&self.output)
+    }
+
+    /// Returns the document of the last row, which must have been converted without an error.
+    pub fn get_document(&self) -> &str {
+        decode_utf8(&self.output).expect("`convert_row` has decoded it")
+    }
+
+    /// Whether the last row has a number in the field `name` that depends on the decimal mark.
+    pub fn has_decimal_mark(&self, header: &CsvHeader, name: &str) -> bool {
+        let is_number_field = |column: &Column| {
+            column.column_type == ColumnType::Number && unescape_string(&column.key) == name
+        };
+        header.columns.iter().position(is_number_field).is_some_and(|position| {
+            let cell = self.parser.as_ref().and_then(|it| it.iterate_cells().ok()?.nth(position));
+            cell.is_none_or(|cell| cell.contains(['.', ',']))
+        })
     }
 }
 

@@ -16,6 +16,7 @@ use lockstep_tasks::{ArrivalBound, LeaderTime};
 use lockstep_types::{TaskUid, TimestampMicros};
 
 use super::conflicts::{Conflict, ConflictIndex, Footprint, Scope, WriteSetState, set_element};
+use super::uploaded_set::UploadedSet;
 
 /// Increases in the order in which writes reach the leader.
 pub(super) type Position = u64;
@@ -63,6 +64,9 @@ pub(super) struct OrderedWrite {
     pub phase: Phase,
     /// Whether its ids were read under another primary key than its predecessor would set.
     pub has_other_primary_key: bool,
+    pub uploaded_set: Option<Box<UploadedSet>>,
+    /// The write whose submitter is comparing its remote set with this one's.
+    pub compared_position: Option<Position>,
     wait: Option<Wait>,
     /// Whether its write set conflicts with each unindexed one that it was compared with.
     comparisons: RefCell<BTreeMap<Position, bool>>,
@@ -78,6 +82,8 @@ impl OrderedWrite {
             timestamp: None,
             phase,
             has_other_primary_key: false,
+            uploaded_set: None,
+            compared_position: None,
             wait: None,
             comparisons: Default::default(),
         }
@@ -151,6 +157,11 @@ pub(super) struct Order {
 impl Order {
     pub fn get_write(&self, position: Position) -> Option<&OrderedWrite> {
         self.writes.get(&position).map(|write| &**write)
+    }
+
+    /// For the fields by which the write is not indexed.
+    pub fn get_write_mut(&mut self, position: Position) -> Option<&mut OrderedWrite> {
+        self.writes.get_mut(&position).map(|write| &mut **write)
     }
 
     pub fn insert_write(&mut self, position: Position, write: OrderedWrite) {
@@ -280,10 +291,8 @@ impl Order {
         else {
             return Ok(None);
         };
-        match &self.writes[&other].footprint.write_set {
-            WriteSetState::Read(Some(set)) if !self.writes[&position].has_other_primary_key => {
-                Ok(Some(set.primary_key().to_owned()))
-            }
+        match self.writes[&other].footprint.write_set.get_primary_key() {
+            Some(key) if !self.writes[&position].has_other_primary_key => Ok(Some(key.to_owned())),
             _ => {
                 self.request_write_set(other);
                 Err(other)
@@ -307,7 +316,16 @@ impl Order {
         })
     }
 
-    /// Returns `None` unless both write sets are read, or one of them is unknown.
+    /// Takes the answer of the submitter of `other`, or `None` if the call has failed.
+    pub fn record_comparison(&mut self, position: Position, other: Position, result: Option<bool>) {
+        let Some(write) = self.writes.get_mut(&position) else { return };
+        write.compared_position.take_if(|compared| *compared == other);
+        write.comparisons.get_mut().extend(result.map(|is_conflict| (other, is_conflict)));
+        self.wake_write(position);
+    }
+
+    /// Returns `None` unless both write sets are read, one of them is unknown, or the submitter of
+    /// `other` has compared them.
     fn compare_write_sets(&self, position: Position, other: Position) -> Option<bool> {
         use WriteSetState::Read;
         let write = &self.writes[&position];
@@ -317,6 +335,7 @@ impl Order {
                 let mut comparisons = write.comparisons.borrow_mut();
                 Some(*comparisons.entry(other).or_insert_with(|| left.conflicts_with(right)))
             }
+            (Read(Some(_)), _) => write.comparisons.borrow().get(&other).copied(),
             _ => None,
         }
     }

@@ -229,6 +229,7 @@ impl Session<'_> {
         (entry.times.received_at, entry.times.submitted_at) = (received_at, Instant::now());
         self.set_keys(position, true);
         self.estimate_cost(position);
+        self.start_fetching_summary(position);
         let entry = self.get_entry(position);
         let is_fast = entry.listing == Listing::Unlisted && !entry.is_slow();
         entry.times.store_deadline = is_fast.then_some(deadline);

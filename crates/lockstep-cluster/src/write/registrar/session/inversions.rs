@@ -198,6 +198,8 @@ impl Session<'_> {
         if self.order.get_write(position).is_some_and(|it| it.footprint.scope == Scope::Index) {
             self.last_index_change_uid = Some(uid);
         }
+        // Its submitter no longer has it.
+        self.discard_uploaded_set(position);
         self.order.record_registration(position, uid);
         self.recent_tasks.tasks.push_back((uid, position, Instant::now() + RECENT_TASK_DURATION));
         self.recent_tasks.next_uid = uid + 1;

@@ -13,6 +13,7 @@ mod queries;
 mod schedule;
 mod slow_submitters;
 mod stores;
+mod write_sets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -92,6 +93,9 @@ pub(super) struct Session<'a> {
     recent_tasks: RecentTasks,
     pending_changes: PendingChanges,
     submitter_delays: SubmitterDelays,
+    /// The inherited writes whose submitters did not answer at the start of the session, with the time
+    /// for which each may delay other writes.
+    unreachable_writes: BTreeMap<RequestId, Duration>,
     timers: BTreeSet<(Instant, Position)>,
     jobs: Jobs<'a>,
     stores: Stores,
@@ -128,6 +132,7 @@ impl<'a> Session<'a> {
             recent_tasks: consensus.read_state(|state| RecentTasks::new(state, now)),
             pending_changes: PendingChanges::default(),
             submitter_delays: SubmitterDelays::new(),
+            unreachable_writes: BTreeMap::new(),
             timers: BTreeSet::new(),
             jobs: Jobs::new(),
             stores: Stores::new(),
@@ -142,6 +147,7 @@ impl<'a> Session<'a> {
         };
         consensus
             .read_state(|state| state.queued_writes().for_each(|it| session.inherit_write(it)));
+        session.start_probing_submitters();
         session
     }
 

@@ -23,7 +23,7 @@ const PACING_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a new leader waits for the submitter of a write that an earlier leader listed.
 const RESUBMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same if that submitter has long been dead. A retry on another node may have joined the write.
-const DEAD_SUBMITTER_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const DEAD_SUBMITTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An unlisted write delays all later writes to its index. Once a ready one has waited this long, its
 /// predecessors are listed, and then delay only the writes that conflict with them. A load that slows
@@ -157,6 +157,9 @@ impl Session<'_> {
             return Ok(());
         }
         self.start_reading_write_set(position, wakeup);
+        if let Some(conflict) = obstacles.listed {
+            self.start_comparison(position, conflict);
+        }
         let is_checked = !self.entries[&position].awaits_submitter()
             && !wakeup.add_write(self.check_inversion(position)?);
         let has_estimate = self.refresh_estimate(position, is_unobstructed);
@@ -215,7 +218,9 @@ impl Session<'_> {
         }
         let is_alive = match (entry.listing, entry.confirmation) {
             _ if entry.submission.is_none() => {
-                wakeup.add_time(last_attempt_at + RESUBMISSION_TIMEOUT)
+                let timeout = self.unreachable_writes.get(&entry.id).copied();
+                let timeout = timeout.filter(|_| self.order.is_blocking(position));
+                wakeup.add_time(last_attempt_at + timeout.unwrap_or(RESUBMISSION_TIMEOUT))
                     && (wakeup.add_time(last_attempt_at + DEAD_SUBMITTER_TIMEOUT)
                         || !registrar.submitters.is_submitter_dead(entry.id))
                     && wakeup.add_time(Instant::now() + DEAD_SUBMITTER_TIMEOUT / 2)

@@ -7,14 +7,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lockstep_tasks::RequestId;
 use lockstep_types::ApiError;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Session;
-use super::schedule::Wakeup;
+use super::jobs::JobResult;
+use super::schedule::{DEAD_SUBMITTER_TIMEOUT, Wakeup};
 use crate::write::messages::{
     build_overtaken_error, compute_max_store_duration, get_poll_interval,
 };
+use crate::write::registrar::Registrar;
 use crate::write::registrar::entry::{Confirmation, Entry, WriteState};
 use crate::write::registrar::order::Position;
 
@@ -34,6 +37,44 @@ pub(super) struct SubmitterDelay {
 pub(super) type SubmitterDelays = BTreeMap<String, SubmitterDelay>;
 
 impl Session<'_> {
+    /// An inherited write conflicts with every later one until it is submitted again, so the new leader
+    /// finds out at once which submitters it cannot reach. Those get a lease period, as under any leader.
+    /// The previous leader gets less, because it was silent throughout the election.
+    pub(super) fn start_probing_submitters(&mut self) {
+        let Registrar { config, context, submitters: monitor, .. } = self.registrar;
+        let mut submitters = BTreeMap::<String, Vec<RequestId>>::new();
+        context.consensus.read_state(|state| {
+            for write in state.queued_writes() {
+                submitters.entry(write.submitter.clone()).or_default().push(write.request_id);
+            }
+        });
+        for (name, request_ids) in submitters {
+            let address = self.find_address(&name);
+            let max_delay = match monitor.is_previous_leader(&name) {
+                true => DEAD_SUBMITTER_TIMEOUT,
+                false => config.replica.lease_duration,
+            };
+            self.jobs.start_job(async move {
+                let probe = async { context.clock.read_process_id(&address?).await };
+                let reply = timeout(DEAD_SUBMITTER_TIMEOUT, probe).await.ok().flatten();
+                let request_ids = request_ids.into_iter().filter(|_| reply.is_none());
+                JobResult::Unreachable(request_ids.map(|id| (id, max_delay)).collect())
+            });
+        }
+    }
+
+    pub(super) fn record_unreachable_writes(&mut self, writes: Vec<(RequestId, Duration)>) {
+        for position in writes.iter().filter_map(|(id, _)| self.positions.get(id)) {
+            self.order.wake_write(*position);
+        }
+        self.unreachable_writes.extend(writes);
+    }
+
+    pub(super) fn find_address(&self, name: &str) -> Option<String> {
+        let view = self.registrar.context.consensus.get_view();
+        view.members.values().rfind(|member| member.name == name).map(|it| it.address.clone())
+    }
+
     /// Fails if another write waits for this one, which must therefore give up its position.
     pub(super) fn check_submitter_delay(
         &mut self,

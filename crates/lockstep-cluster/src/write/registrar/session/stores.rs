@@ -1,6 +1,7 @@
 //! Stores the payloads of writes on a majority (I6). The small ones of one pass share their messages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lockstep_payload::PayloadError;
 use tokio::sync::Semaphore;
@@ -10,7 +11,7 @@ use super::Session;
 use super::jobs::JobResult;
 use super::pending_store::{PendingStore, StoreResult};
 use crate::apply::TaskCost;
-use crate::write::messages::compute_max_store_duration;
+use crate::write::messages::{build_overtaken_error, compute_max_store_duration};
 use crate::write::registrar::Registrar;
 use crate::write::registrar::entry::{JobHandle, Listing, WriteState};
 use crate::write::registrar::order::Position;
@@ -22,6 +23,10 @@ const MAX_LISTED_STORE_COUNT: usize = 32;
 /// Up to this size, a member has space for either all payloads of a group or none.
 const MAX_GROUPED_PAYLOAD_BYTES: u64 = 16 << 10;
 const MAX_GROUP_BYTES: u64 = 128 << 10;
+
+/// A copy that keeps failing has no use for the time that its size allows. While another write waits for
+/// it, it is repeated for only this long.
+const BLOCKING_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Stores {
     /// Started at the end of the pass.
@@ -124,9 +129,17 @@ impl Session<'_> {
                 {
                     self.refuse_write(store.position, error.clone().into());
                 }
-                Err(_) => {
+                Err(error) => {
                     entry.state = WriteState::Unstored(retry_at);
                     entry.times.store_deadline = store.deadline;
+                    let (since, now) = (&mut entry.times.store_failing_since, Instant::now());
+                    let is_blocking = store.submission.has_staged_payload()
+                        && self.order.is_blocking(store.position);
+                    *since = is_blocking.then(|| since.unwrap_or(now));
+                    if since.is_some_and(|since| now - since >= BLOCKING_RETRY_TIMEOUT) {
+                        let cause = format!("a conflicting write was waiting for it, and {error}");
+                        self.refuse_write(store.position, build_overtaken_error(&cause));
+                    }
                 }
             }
         }
