@@ -32,6 +32,8 @@ pub struct ReplicaConfig {
     pub min_preparation_bytes: u64,
     /// Longest delay of a registration by preparation. Zero disables preparation.
     pub preparation_timeout: Duration,
+    /// The node's memory budget. As the leader, it admits as many preparations as fit in it.
+    pub memory_budget_bytes: u64,
     /// Number of crashes or panics on one batch after which replicas retry it one at a time.
     pub max_batch_attempts: u32,
     pub checkpoint_interval: Duration,
@@ -78,6 +80,7 @@ impl Default for ReplicaConfig {
             refuses_stale_reads: false,
             min_preparation_bytes: 64 << 10,
             preparation_timeout: Duration::from_secs(300),
+            memory_budget_bytes: lockstep_types::MemoryBudget::DEFAULT_LIMIT_BYTES,
             max_batch_attempts: 3,
             checkpoint_interval: Duration::from_secs(3),
             retention_interval: Duration::from_secs(1),

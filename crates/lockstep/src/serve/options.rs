@@ -214,6 +214,7 @@ impl ServeOptions {
         *version = lockstep_types::ENGINE_VERSION.min(*version);
         let budget_bytes =
             config.memory_budget_bytes.unwrap_or_else(get_default_memory_budget_bytes);
+        config.cluster.replica.memory_budget_bytes = budget_bytes;
         config.http.memory_budget = MemoryBudget::new(budget_bytes);
         config.engine.memory_budget = config.http.memory_budget.clone();
         lockstep_index::set_cache_budget(&config.engine.memory_budget);

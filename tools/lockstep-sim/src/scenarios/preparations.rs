@@ -39,15 +39,16 @@ fn replicas_that_skip_a_preparation_do_not_make_its_majority() {
     });
 }
 
-/// Sends one operation for each of four indexes at once, each with an input of 300 MB. Asserts that no
+/// Sends one operation for each of four indexes at once, each with `input_bytes`. Asserts that no
 /// replica begins two preparations on one version, and that a majority prepares each task.
-fn assert_bulk_tasks_take_turns(
+fn assert_tasks_take_turns(
     simulation: &mut Simulation,
+    input_bytes: u64,
     create_operation: fn(&str) -> TaskOperation,
 ) {
     let engines =
         Vec::from_iter((0..HOST_COUNT).map(|it| simulation.get_process(it).engine.clone()));
-    engines.iter().for_each(|engine| engine.set_min_task_bytes(300_000_000));
+    engines.iter().for_each(|engine| engine.set_min_task_bytes(input_bytes));
     let responses = Vec::from_iter((0..4).map(|host| {
         let request = TaskRequest::new(create_operation(&format!("index{host}")));
         simulation.send_request(host, request, host as u64, SMALL_BYTES)
@@ -64,14 +65,22 @@ fn assert_bulk_tasks_take_turns(
 #[test]
 fn replicas_apply_a_bulk_write_before_they_prepare_the_next() {
     run_scenario(|simulation, _, _| {
-        assert_bulk_tasks_take_turns(simulation, create_document_write);
+        assert_tasks_take_turns(simulation, 300_000_000, create_document_write);
+    });
+}
+
+#[test]
+fn medium_writes_take_turns_under_a_small_memory_budget() {
+    let configure = |config: &mut ClusterConfig| config.replica.memory_budget_bytes = 512 << 20;
+    run_configured_cluster(HOST_COUNT, configure, |simulation, _, _| {
+        assert_tasks_take_turns(simulation, 10_000_000, create_document_write);
     });
 }
 
 #[test]
 fn replicas_apply_a_bulk_reindex_before_they_prepare_the_next() {
     run_scenario(|simulation, _, _| {
-        assert_bulk_tasks_take_turns(simulation, |index_uid| {
+        assert_tasks_take_turns(simulation, 300_000_000, |index_uid| {
             let index_uid = index_uid.to_owned();
             TaskOperation::Index(IndexOperation::UpdateSettings {
                 index_uid,

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::{MIN_LARGE_TASK_BYTES, Preparer};
 
-/// The input that the preparations of one queue have together. A larger one runs alone.
-const QUEUE_CAPACITY_BYTES: u64 = MIN_BULK_INPUT_BYTES;
+/// The heap of a preparation whose rows are as short as 20 bytes.
+const MAX_HEAP_BYTES_PER_INPUT_BYTE: u64 = 32;
 
 /// The smallest input of each queue but the first.
 const MIN_QUEUE_INPUT_BYTES: [u64; 3] = [1 << 20, MIN_LARGE_TASK_BYTES, MIN_BULK_INPUT_BYTES];
@@ -43,8 +43,11 @@ impl Queue {
 }
 
 /// Each shard has its own queues, which are served in order of arrival.
-#[derive(Default)]
-pub(super) struct PreparationQueues(Mutex<BTreeMap<(ShardId, Queue), Arc<Semaphore>>>);
+pub(super) struct PreparationQueues {
+    /// The input that the preparations of one queue have together. A larger one runs alone.
+    capacity_bytes: u64,
+    semaphores: Mutex<BTreeMap<(ShardId, Queue), Arc<Semaphore>>>,
+}
 
 /// Dropping it admits the next preparations.
 pub(crate) struct PreparationPermit {
@@ -52,6 +55,13 @@ pub(crate) struct PreparationPermit {
 }
 
 impl PreparationQueues {
+    /// The queues below `MIN_BULK_INPUT_BYTES` divide `memory_budget_bytes` equally.
+    pub fn new(memory_budget_bytes: u64) -> Self {
+        let heap_bytes = memory_budget_bytes / MIN_QUEUE_INPUT_BYTES.len() as u64;
+        let capacity_bytes = MIN_BULK_INPUT_BYTES.min(heap_bytes / MAX_HEAP_BYTES_PER_INPUT_BYTE);
+        Self { capacity_bytes, semaphores: Mutex::default() }
+    }
+
     /// Acquires the `shards` in ascending order, so that no two preparations wait for each other.
     async fn acquire_permit(
         &self,
@@ -60,12 +70,16 @@ impl PreparationQueues {
         input_bytes: u64,
     ) -> PreparationPermit {
         let queue = Queue::select(operation, input_bytes);
-        let create_semaphore = || Arc::new(Semaphore::new(QUEUE_CAPACITY_BYTES as usize));
+        let create_semaphore = || Arc::new(Semaphore::new(self.capacity_bytes as usize));
         let mut permits = Vec::new();
         for shard in shards {
-            let semaphore =
-                self.0.lock().entry((shard, queue)).or_insert_with(create_semaphore).clone();
-            let permit = semaphore.acquire_many_owned(input_bytes.min(QUEUE_CAPACITY_BYTES) as u32);
+            let semaphore = self
+                .semaphores
+                .lock()
+                .entry((shard, queue))
+                .or_insert_with(create_semaphore)
+                .clone();
+            let permit = semaphore.acquire_many_owned(input_bytes.min(self.capacity_bytes) as u32);
             permits.push(permit.await.expect("the semaphore is never closed"));
         }
         PreparationPermit { _permits: permits }
@@ -143,7 +157,7 @@ mod tests {
         let index_uid = String::from("parts");
         let write = IndexOperation::DeleteAllDocuments { index_uid: index_uid.clone() };
         let settings = IndexOperation::UpdateSettings { index_uid, allow_index_creation: true };
-        let (queues, mut permits) = (PreparationQueues::default(), Vec::new());
+        let (queues, mut permits) = (PreparationQueues::new(3 << 30), Vec::new());
         for (shards, operation, input_bytes, expected) in [
             (&[1][..], &write, 300 * MIB, true),
             (&[1], &write, 32 * MIB, false),
@@ -163,6 +177,18 @@ mod tests {
             let permit = permit.now_or_never();
             assert_eq!(permit.is_some(), expected, "{input_bytes} bytes on shards {shards:?}");
             permits.extend(permit);
+        }
+    }
+
+    #[test]
+    fn the_number_of_medium_preparations_follows_the_memory_budget() {
+        let write = IndexOperation::DeleteAllDocuments { index_uid: "parts".into() };
+        for (budget_bytes, expected) in
+            [(16 * MIB, 1), (512 * MIB, 2), (3 << 30, 16), (1 << 40, 16)]
+        {
+            let queues = PreparationQueues::new(budget_bytes);
+            let acquire = || queues.acquire_permit([0].into(), &write, 2 * MIB).now_or_never();
+            assert_eq!(Vec::from_iter(std::iter::from_fn(acquire).take(20)).len(), expected);
         }
     }
 }

@@ -106,7 +106,8 @@ impl Preparer {
     ) -> Arc<Self> {
         let path = context.data_directory.join("tasks").join("preparation-attempts");
         let crashes = Arc::new(CrashCounter::new(context.runtime.clone(), path));
-        let (prepared_payloads, queues) = Default::default();
+        let queues = PreparationQueues::new(context.config.memory_budget_bytes);
+        let prepared_payloads = Mutex::default();
         let preparer =
             Arc::new(Self { context, state, leases, prepared_payloads, crashes, queues });
         preparer.context.register_service(&preparer, Self::handle_preparation);
