@@ -84,4 +84,34 @@ number, and returned 3 hits of the 170 that its vehicle filter selects. That is 
 no hit for a keystroke of digits alone.
 
 The rule is still poor for that shopper. Requiring three significant characters would not help `200`. Requiring the query's own spelling for
-short numbers would, and is one more exception to the three rules. It was not built.
+short numbers would, and is one more exception to the three rules. It was not built. The next section has the fix.
+
+## A complete number keeps the other matches
+
+**Rule.** The documents with all words of a complete number follow its matches. So a new part removes no hit that had every word without a typo.
+
+| Option | Result |
+| --- | --- |
+| Widen the verbatim mention to prefixes and to sizes with `x` | Not built: `NGK 4629` and `BMW E46` have their words in different attributes |
+| Add all matches of the words as one more list of the one-term query | Not built: they would tie, and the seal `25x40x7` could follow a part with that price, stock and year |
+| One query with both readings, and skip the words in segments that lack one | Not built: the words of a part break its ties, so its rank would depend on the segment |
+| **Decide for the whole index whether another document has all words. If so, join both readings** | Chosen. Otherwise the answer is that of 0.4.0. The decision has a new key in an existing stage, so 0.4.0 can still decode it |
+
+The matches of the number cover every term, and the others lose 5 more points. That keeps one ranking and one set of matches for facets.
+
+The table has the CPU time of `time_searches` relative to the build before, on 1.5 million documents after 300 updates. Both programs ran at once on one core
+of a loaded machine. Pages without text, which did not change, gave 1.01-1.05. Each pair is with `partNumberAttributes` and with default settings.
+
+| Version | Complete number | Partial number | The whole mix |
+| --- | --- | --- | --- |
+| Look up the longest word first, and then the whole ordinary reading | 1.53; 2.45 | 2.70; 1.44 | 1.09; 1.13 |
+| No part number for only some of the query's numbers, and one word at a time. For a short end, read few candidates | 1.32; 2.03 | 0.97; 1.04 | 1.00; 1.05 |
+| **No such reading for eight characters in a part's own spelling** | 1.11; 1.15 | 1.04; 1.09 | 1.01; 1.02 |
+
+**Wrong guesses.**
+
+- The groups of a number were expected to be rare words. Under default settings they are vehicle ids and stock levels, and `0 145 677 812` got hits of other parts.
+  The third version is therefore a rule about answers too. A shorter number, or another spelling, still pays the 15-50 µs of the second.
+- One or two last characters were expected to start a part number rarely. `KLT.0` did in every search, and listed a tenth of all numbers in up to 5 ms.
+  That list is still read if over one document in 2,048 has the other words and fewer than 20 have all.
+

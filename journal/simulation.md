@@ -210,7 +210,7 @@ The whole test needs five CPU-hours or more.
 
 `medium_indexes_match_the_model` fails at seed 30, which no default run selects, and the generator is wrong. It can negate `stock` inside
 `offer.{...}`, an attribute that no document has. The engine refuses that deletion, as the manual says, and the test allows for the refusal only in small
-indexes. The generator is not yet corrected.
+indexes. The generator now takes that range on the size of the offer.
 
 `batches_of_cluster_version_2_keep_their_rules` failed at seed 119, and the model was wrong. Since release 0.2.0, two
 unversioned rows of one id in a large payload both take `enqueuedAt`. The model of cluster version 2 put the second just above it,

@@ -25,9 +25,9 @@ pub const PAYLOAD_STORE: Format = Format::new("payload store", 1, 1);
 pub const INDEX_MANIFEST: Format = Format::new("index manifest", 2, 2);
 pub const DOCUMENT_SECTION: Format = Format::new("document section", 2, 2);
 /// Also covers the analyzer: tokenization, folding, stemming and their Unicode tables.
-pub const TEXT_SECTION: Format = Format::new("text section", 4, 4);
+pub const TEXT_SECTION: Format = Format::new("text section", 5, 5);
 pub const COLUMN_SECTION: Format = Format::new("column section", 3, 3);
-pub const SCALAR_SECTION: Format = Format::new("scalar section", 3, 3);
+pub const SCALAR_SECTION: Format = Format::new("scalar section", 4, 4);
 pub const PRICE_SECTION: Format = Format::new("price section", 1, 1);
 pub const BACKUP: Format = Format::new("backup", 2, 2);
 

@@ -97,10 +97,7 @@ fn audit_hits(
     let hits = answer.parse_hits()?;
     let total = matches.len().min(MAX_TOTAL_HITS);
     let page = search.offset.min(total)..(search.offset + search.limit).min(total);
-    // A complete part number hides other documents with its words.
-    let is_part_number = search.query.bytes().any(|byte| byte.is_ascii_digit());
-    let min_hit_count = if is_part_number { 0 } else { page.len() };
-    ensure!(hits.len() >= min_hit_count, "{} hits, expected {min_hit_count}", hits.len());
+    ensure!(hits.len() >= page.len(), "{} hits, expected {}", hits.len(), page.len());
     if let (Some(direction), "") = (search.price_sort, search.query.as_str()) {
         let mut prices = Vec::from_iter(matches.iter().map(|part| part.price_cents));
         prices.sort_unstable();

@@ -7,6 +7,8 @@
 //! zeros: `klt41230` and `41230`. So a query without such zeros is one lookup, and only the others
 //! need a [`CodePattern`].
 
+use std::ops::Range;
+
 use compact_str::CompactString;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
@@ -89,6 +91,20 @@ pub fn canonicalize_code(code: &str) -> CompactString {
     canonical + &code[copied_end..]
 }
 
+/// Returns the `range` of `text`, which has the tokens of a code, and the signs that begin or end its word.
+#[inline]
+pub fn select_spelling(text: &str, range: Range<usize>) -> &str {
+    let is_sign = |character| {
+        matches!(character, '+' | '-' | '*' | '#' | '/' | '=' | '_' | '%' | '$' | '@' | '~' | '^')
+    };
+    let before = text[..range.start].trim_end_matches(is_sign);
+    let after = text[range.end..].trim_start_matches(is_sign);
+    let start = if before.ends_with(is_code_character) { range.start } else { before.len() };
+    let end =
+        if after.starts_with(is_code_character) { range.end } else { text.len() - after.len() };
+    &text[start..end]
+}
+
 /// The term of a whole value: its canonical form, [`CODE_END`], the number of zeros that this form
 /// lacks, and a hash of the spelling. So each degree of equality is a prefix of it.
 pub struct WholeCodeTerm(CompactString);
@@ -98,8 +114,8 @@ impl WholeCodeTerm {
 
     /// `spelling` is the text of `code`, in any letter case.
     pub fn new(code: &str, spelling: &str) -> Self {
-        let (mut term, mut spelling) = (canonicalize_code(code), CompactString::new(spelling));
-        spelling.make_ascii_lowercase();
+        let (mut term, spelling) =
+            (canonicalize_code(code), CompactString::from_str_to_lowercase(spelling));
         let mut end = [CODE_END as u8, b'0' + (code.len() - term.len()) as u8, 0, 0];
         let hash = encode_hash(XxHash3_64::oneshot(spelling.as_bytes()), Self::HASH_LENGTH);
         end[2..].iter_mut().zip(hash).for_each(|(byte, character)| *byte = character as u8);
@@ -288,7 +304,7 @@ pub(super) fn visit_code_terms(
     let (Some(first), Some(last)) = (tokens.get(0), tokens.iter().next_back()) else { return };
     visit_codes(tokens, is_part_number, buffer, |code, start| {
         if start == 0 {
-            let term = WholeCodeTerm::new(code, &text[first.start..last.end]);
+            let term = WholeCodeTerm::new(code, select_spelling(text, first.start..last.end));
             visit(Namespace::Codes, term.as_str());
             if term.get_canonical_form().len() != code.len() {
                 visit(Namespace::Codes, code);

@@ -11,8 +11,10 @@
 //!
 //! Numbers:
 //!
-//! - A decimal has up to four places, or two after a comma. `.5` is `0.5`, and `12.00` is `12`. A
+//! - A decimal has up to four places, or two after a comma. `.5` is `0.5`. A
 //!   fraction has the denominator 2, 3, 4, 8, 16, 32 or 64.
+//! - Only a text such as `2.000`, with up to three digits before the point, may be a group of thousands.
+//!   A JSON number that is no text, as described below, never is.
 //! - A mixed number also matches its whole number, so `DN 15` finds `DN 15-1/2"`. Its fraction alone
 //!   matches only after a space or letters, because `2 1/2` may be two numbers.
 //! - `030` matches `.030`, but `22` matches `.22` only as a synonym.
@@ -43,6 +45,14 @@
 //!   group.
 //! - A neighbor that could be one more group is another number, up to three letters before the number,
 //!   or up to two after it. A piece of under five characters never matches beside another number.
+//! - A brand that punctuation joins to a number has two letters or more before it, or three after it.
+//!   One after it must occur in the document. The number matches only as a whole or by its start.
+//! - One or two last characters start a part number only if they have a digit, the query has no other
+//!   number and no negation, and `matchingStrategy` is absent or `all`. Without a space before them,
+//!   they do so only if no code has the whole query.
+//! - Among the documents with all words of a complete number, a part number matches only if it has all
+//!   the query's numbers. A complete number with a stop word returns no such documents.
+//! - A spelling includes the signs at its ends, as in `KX232CPE+`.
 //! - A query with a fraction, or one decimal, is complete only in its own spelling. Other spellings
 //!   match from three digits, or five beside other words, and rank after titles that have the size.
 //! - In another attribute, a value looks like a part number if it has 5 to 31 letters and digits, and
@@ -82,12 +92,12 @@ pub(crate) use attributes::{
 pub use codes::{
     CODE_END, CodePattern, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, WholeCodeTerm,
     canonicalize_code, create_code, has_only_group_separators, is_code_character, is_code_token,
-    visit_codes,
+    select_spelling, visit_codes,
 };
 pub use folding::{normalize_text, push_normalized};
 pub use language::{Language, list_plural_forms};
 pub use markup::read_entity;
-pub use numbers::{RESPELLED_SUFFIX, has_other_spellings, trim_decimal_zeros};
+pub use numbers::{RESPELLED_SUFFIX, create_respelled_term, has_other_spellings};
 pub use synonyms::{Phrase, SynonymMap};
 pub use terms::{
     Namespace, ValueKind, classify_title_length, is_minor_word, visit_variants,

@@ -1,6 +1,8 @@
 //! Decides where a number ends. A decimal or a fraction is one token, so that `1/2`, `1.2` and `12`
 //! never match each other.
 
+use compact_str::CompactString;
+
 const MAX_INTEGER_DIGITS: usize = 6;
 const MAX_DECIMAL_DIGITS: usize = 4;
 /// More digits after a comma are a group of thousands or the next element of a list, except after `0,`.
@@ -11,6 +13,8 @@ const DENOMINATORS: [&[u8]; 7] = [b"2", b"3", b"4", b"8", b"16", b"32", b"64"];
 /// Follows the term of a decimal whose spelling differs from that term, such as `1.10` or `.5`. The term
 /// alone therefore has only the documents with its own spelling, which rank first.
 pub const RESPELLED_SUFFIX: &str = "\u{2}";
+/// Ends the query term of every decimal whose fraction is zero.
+pub(super) const ZERO_FRACTION: &str = ".000";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum NumberForm {
@@ -71,13 +75,24 @@ pub(super) fn starts_bare_decimal(bytes: &[u8], start: usize) -> bool {
         && scan_number(bytes, start).1 != NumberForm::Integer
 }
 
-/// Removes the zeros that end the fraction of `number`, and then a last decimal point.
+/// Removes the zeros that end the fraction of `number`, and then a last decimal point. `2.000` keeps
+/// them, because they may be a group of thousands.
 #[inline]
-pub fn trim_decimal_zeros(number: &str) -> &str {
-    match number.ends_with('0') && number.contains('.') {
+pub(super) fn trim_decimal_zeros(number: &str) -> &str {
+    let is_group =
+        matches!(number.strip_suffix(ZERO_FRACTION), Some(it) if it.len() <= 3 && it != "0");
+    match number.ends_with('0') && number.contains('.') && !is_group {
         true => number.trim_end_matches('0').trim_end_matches('.'),
         false => number,
     }
+}
+
+/// Returns the stored term of the decimals that equal the query term `word` in another spelling, if
+/// there are any. `2` and `2.000` share that of `2.0`, and do not match each other.
+#[inline]
+pub fn create_respelled_term(word: &str) -> Option<CompactString> {
+    let value = word.strip_suffix(ZERO_FRACTION).unwrap_or(word);
+    has_other_spellings(word).then(|| CompactString::new(value) + RESPELLED_SUFFIX)
 }
 
 /// Whether some decimal has the term `term` and another spelling, as `1.10` has for `1.1`.

@@ -24,7 +24,7 @@ impl Phrase {
         for token in tokens {
             offset += if phrase.words.is_empty() { 0 } else { token.position_increment };
             if token.kind != TokenKind::StopWord {
-                phrase.words.push((token.term.to_owned(), offset));
+                phrase.words.push((token.get_query_term().into_owned(), offset));
                 phrase.spelling.push_str(token.text);
             }
         }

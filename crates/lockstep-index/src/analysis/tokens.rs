@@ -1,8 +1,10 @@
 //! The tokens of a text.
 
+use std::borrow::Cow;
+
 use lockstep_codec::encoding::append_short_bytes;
 
-use super::numbers::trim_decimal_zeros;
+use super::numbers::{ZERO_FRACTION, trim_decimal_zeros};
 
 /// Of a longer word or number, only this many bytes count.
 pub const MAX_WORD_BYTES: usize = 250;
@@ -41,11 +43,27 @@ pub struct Token<'a> {
     pub end: usize,
 }
 
-impl Token<'_> {
+impl<'a> Token<'a> {
     /// Whether the token is a decimal whose `text` differs from its `term`.
     #[inline]
     pub fn is_respelled(&self) -> bool {
         !std::ptr::eq(self.text, self.term) && self.text != self.term
+    }
+
+    /// What a query looks up. Unlike `term`, it tells `2.0` from the integer `2`.
+    #[inline]
+    pub fn get_query_term(&self) -> Cow<'a, str> {
+        match self.is_respelled() && !self.term.contains('.') {
+            true => [self.term, ZERO_FRACTION].concat().into(),
+            false => self.term.into(),
+        }
+    }
+
+    /// Whether the query term `word` matches this token of a document.
+    #[inline]
+    pub fn matches_query_term(&self, word: &str) -> bool {
+        self.term == word
+            || (self.is_respelled() && word.strip_suffix(ZERO_FRACTION) == Some(self.term))
     }
 }
 

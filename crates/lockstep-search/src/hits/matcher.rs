@@ -272,7 +272,7 @@ impl<'a> Matcher<'a> {
         let get_next = || self.tokens.get(index + 1).filter(|next| next.gap != Gap::Hard);
         match pattern {
             Pattern::Term { namespace: Namespace::Words, text: term, is_prefix } => {
-                is_match(token.term, term, *is_prefix)
+                (is_match(token.term, term, *is_prefix) || token.matches_query_term(term))
                     .then(|| find_prefix_end(text, token, term, buffer))
             }
             Pattern::Term { namespace: Namespace::Pairs, text: key, is_prefix } => {
@@ -322,7 +322,7 @@ impl<'a> Matcher<'a> {
                     }
                     self.tokens
                         .get(last)
-                        .filter(|token| position == *offset && token.term == word)?;
+                        .filter(|token| position == *offset && token.matches_query_term(word))?;
                 }
                 self.tokens.get(last).map(|token| token.end)
             }

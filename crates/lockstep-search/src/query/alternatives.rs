@@ -4,9 +4,9 @@ use compact_str::CompactString;
 use itertools::Itertools;
 use lockstep_index::TypoTolerance;
 use lockstep_index::analysis::{
-    Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, RESPELLED_SUFFIX,
-    SynonymMap, TokenKind, has_other_spellings, is_minor_word, list_plural_forms, normalize_text,
-    write_code_pair_key, write_pair_key, write_title_key,
+    Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, SynonymMap, TokenKind,
+    create_respelled_term, is_minor_word, list_plural_forms, normalize_text, write_code_pair_key,
+    write_pair_key, write_title_key,
 };
 
 use super::MatchKind::*;
@@ -18,6 +18,9 @@ use super::{
 };
 
 const MAX_JOINED_TERM_COUNT: usize = 3;
+const MAX_SHORT_PREFIX_LETTERS: usize = 2;
+/// From here on, one character may be a whole word.
+const FIRST_UNSPACED_CHARACTER: char = '\u{E00}';
 /// In bytes. Longer words and numbers are not split.
 const MAX_SPLIT_WORD_LENGTH: usize = 48;
 const MAX_SPLIT_NUMBER_LENGTH: usize = 16;
@@ -28,16 +31,19 @@ struct Builder<'a> {
     text: &'a QueryText<'a>,
     query: Query,
     budget: WordBudget,
+    /// See [`QueryText::build_word_query`].
+    is_part_number: bool,
 }
 
-pub(super) fn build_query(text: &QueryText<'_>) -> Query {
+pub(super) fn build_query(text: &QueryText<'_>, is_part_number: bool) -> Query {
     let query = Query {
         alternatives: Vec::with_capacity(text.terms.len() * 12 + 4),
         term_count: text.terms.len(),
         minor_words: text.minor_words.clone(),
+        ends_with_short_prefix: matches!(&text.terms[..], [_, .., last] if is_short_prefix(text, last)),
         ..Query::default()
     };
-    let mut builder = Builder { text, query, budget: text.budget };
+    let mut builder = Builder { text, query, budget: text.budget, is_part_number };
     for (index, term) in text.terms.iter().enumerate() {
         let coverage = Coverage::from_span(index, index);
         match term.kind {
@@ -63,10 +69,22 @@ pub(super) fn build_query(text: &QueryText<'_>) -> Query {
     add_unfinished_tokens(text, &mut builder.query);
     builder.add_last_stop_word();
     builder.add_title();
-    add_code_spans(text, &mut builder.query);
+    add_code_spans(text, is_part_number, &mut builder.query);
+    if is_part_number {
+        builder.query.alternatives.retain(|alternative| alternative.kind != OneTypo);
+        builder.query.typo_candidates.clear();
+    }
     builder.query.alternatives.sort_by_key(|alternative| alternative.coverage.neighbors != 0);
     let is_degraded = builder.budget.is_exhausted || text.tokens.has_truncated_token();
     Query { is_degraded, ..builder.query }
+}
+
+fn is_short_prefix(text: &QueryText<'_>, term: &Term) -> bool {
+    let word = text.get_word(term.first_token);
+    term.kind == TermKind::Word
+        && term.is_prefix
+        && word.chars().count() <= MAX_SHORT_PREFIX_LETTERS
+        && word.chars().all(|letter| letter.is_alphabetic() && letter < FIRST_UNSPACED_CHARACTER)
 }
 
 impl Builder<'_> {
@@ -161,14 +179,14 @@ impl Builder<'_> {
 
     fn add_number(&mut self, index: usize) {
         let (term, query) = (self.text.terms[index], &mut self.query);
-        let (number, coverage) =
-            (self.text.get_term(term.first_token), Coverage::from_span(index, index));
+        let Some(token) = self.text.tokens.get(term.first_token) else { return };
+        let (number, coverage) = (&*token.get_query_term(), Coverage::from_span(index, index));
         query.number_terms |= coverage.terms;
-        // `3.0` equals `3`, but its own spelling ranks first.
-        let spelling = self.text.get_word(term.first_token);
-        let kind = if spelling == number { Verbatim } else { Equivalent };
+        // `3.50` equals `3.5`, but its own spelling ranks first.
+        let spelling = token.text;
+        let kind = if token.is_respelled() { Equivalent } else { Verbatim };
         query.add_equal_words(coverage, (kind, Equivalent, Scope::All), number);
-        if spelling != number {
+        if token.is_respelled() {
             query.add_term(coverage, (Verbatim, Scope::All), Namespace::Variants, spelling, false);
         }
         query.add_term(coverage, (Equivalent, Scope::All), Namespace::Variants, number, false);
@@ -176,6 +194,7 @@ impl Builder<'_> {
         let is_alone = term.gap >= Gap::Space
             && self.text.terms.get(index + 1).is_none_or(|next| next.gap >= Gap::Space);
         if is_alone
+            && !self.is_part_number
             && (MIN_CODE_KEY_BYTES..=MAX_SPLIT_NUMBER_LENGTH).contains(&number.len())
             && is_integer(spelling)
         {
@@ -196,9 +215,10 @@ impl Builder<'_> {
     fn add_code(&mut self, index: usize) {
         let (term, coverage) = (self.text.terms[index], Coverage::from_span(index, index));
         let (text, mut key) = (self.text, String::new());
-        let (spelling, number) = (text.get_word(term.last_token), text.get_term(term.last_token));
+        let Some(token) = text.tokens.get(term.last_token) else { return };
+        let (spelling, number) = (token.text, &*token.get_query_term());
         self.query.number_terms |= coverage.terms;
-        let mut add_key = |kind, number, suffix| {
+        let mut add_key = |kind, number: &str, suffix| {
             write_code_pair_key(text.get_word(term.first_token), number, &mut key);
             key.push_str(suffix);
             self.query.add_term(coverage, (kind, Scope::All), Namespace::Pairs, &key, false);
@@ -207,8 +227,8 @@ impl Builder<'_> {
         if spelling != number {
             add_key(Equivalent, number, "");
         }
-        if has_other_spellings(number) {
-            add_key(Equivalent, number, RESPELLED_SUFFIX);
+        if let Some(respelled) = create_respelled_term(number) {
+            add_key(Equivalent, &respelled, "");
         }
         // `G1` also matches `G 1-1/2`, which ranks after it.
         if spelling.len() <= 2 && is_integer(spelling) {
@@ -267,7 +287,7 @@ impl Builder<'_> {
             let word = self.text.get_word(term.first_token);
             term.kind == terms[first].kind
                 && match term.kind {
-                    TermKind::Word => word.starts_with(|letter| letter < '\u{E00}'),
+                    TermKind::Word => word.starts_with(|letter| letter < FIRST_UNSPACED_CHARACTER),
                     TermKind::Number => is_integer(word),
                     TermKind::Code | TermKind::Phrase => false,
                 }

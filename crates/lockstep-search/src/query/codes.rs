@@ -9,12 +9,12 @@ use compact_str::CompactString;
 use itertools::Itertools;
 use lockstep_index::analysis::{
     Gap, MIN_CODE_KEY_BYTES, MIN_PARTIAL_KEY_BYTES, Namespace, Phrase, TokenKind, WholeCodeTerm,
-    create_code, has_only_group_separators, is_code_token,
+    create_code, has_only_group_separators, is_code_token, select_spelling,
 };
 use smallvec::SmallVec;
 
 use super::MatchKind::*;
-use super::{Coverage, Query, QueryText, Scope, Term, TermKind};
+use super::{Alternative, Coverage, Pattern, Query, QueryText, Scope, Term, TermKind};
 
 /// The most groups with spaces between them in a code that is not the whole query.
 const MAX_GROUP_COUNT: usize = 6;
@@ -23,6 +23,13 @@ const MAX_LEADING_LETTERS: usize = 3;
 const MAX_TRAILING_LETTERS: usize = 2;
 /// A longer ignored word at an end of the query, such as `for`, is more likely a word than a group.
 const MAX_IGNORED_GROUP_LETTERS: usize = 2;
+/// The fewest letters of a brand that punctuation joins to the start of a number, and to its end.
+const MIN_JOINED_LETTERS: [usize; 2] = [2, 3];
+/// A number of this length is unlikely to equal a part's number by chance.
+const MIN_UNIQUE_CODE_BYTES: usize = 8;
+/// Words that introduce a number, and are no group of it.
+const LABELS: [&str; 13] =
+    ["art", "ean", "item", "mpn", "no", "nr", "oe", "oem", "part", "pn", "ref", "sku", "upc"];
 
 /// Consecutive terms that may be one code.
 struct Span {
@@ -49,7 +56,7 @@ impl Span {
         let (code, is_truncated) = create_code(tokens.clone().map(|token| token.text));
         let bounds = tokens.clone().map(|token| token.start..token.end);
         let bounds = bounds.reduce(|first, last| first.start..last.end).unwrap_or_default();
-        let term = WholeCodeTerm::new(&code, &text.text[bounds]);
+        let term = WholeCodeTerm::new(&code, select_spelling(text.text, bounds));
         let is_code = term.get_canonical_form().len() >= MIN_CODE_KEY_BYTES
             && has_digit(&code)
             && has_only_group_separators(tokens.clone());
@@ -107,8 +114,25 @@ impl Span {
         };
         add_term(PartialCode, Namespace::PartialCodes, false);
         if self.is_unfinished {
-            add_term(CodePrefix, Namespace::Codes, true);
             add_term(PartialCodePrefix, Namespace::PartialCodes, true);
+        }
+        self.add_code_prefix(query);
+    }
+
+    /// Adds the values that start with the code.
+    fn add_code_prefix(&self, query: &mut Query) {
+        if self.is_unfinished
+            && self.code.len() >= MIN_PARTIAL_KEY_BYTES
+            && self.allows_other_spellings()
+        {
+            let coverage = Coverage { is_whole_query: false, ..self.coverage };
+            query.add_term(
+                coverage,
+                (CodePrefix, self.scope),
+                Namespace::Codes,
+                self.code.clone(),
+                true,
+            );
         }
     }
 }
@@ -152,7 +176,47 @@ pub(super) fn build_part_number_query(text: &QueryText<'_>) -> Option<Query> {
         let (class, prefix) = ((Mention, Scope::OtherAttributes), span.term.get_canonical_prefix());
         query.add_term(coverage, class, Namespace::Codes, prefix, true);
     }
+    query.alternatives.iter_mut().for_each(|it| it.coverage.is_part_number = true);
     Some(query)
+}
+
+pub(super) fn build_short_code_prefix(text: &QueryText<'_>) -> Option<(Alternative, Gap)> {
+    let (terms, last) = (&text.terms, text.terms.len().checked_sub(1)?);
+    let first_number = terms.iter().position(Term::is_numeric).filter(|it| it + 2 > last)?;
+    // The `W` of `Mann W 7` is a group too.
+    let is_letter =
+        |index: usize| terms[index].kind == TermKind::Word && text.measure_term(index) == 1;
+    let has_letter = first_number == last && last > 1 && is_letter(last - 1);
+    let first = first_number - usize::from(has_letter);
+    if first == 0
+        || terms[first].gap == Gap::None
+        || terms[first..].iter().any(|term| term.kind == TermKind::Phrase)
+        || !text.negations.is_empty()
+    {
+        return None;
+    }
+    let span = Span::new(text, first, last, terms[first].first_token..=text.tokens.len() - 1);
+    let is_short = span.code.len() < MIN_PARTIAL_KEY_BYTES && !span.is_size;
+    let alternative = (is_short && span.is_unfinished).then(|| Alternative {
+        pattern: Pattern::Term { namespace: Namespace::Codes, text: span.code, is_prefix: true },
+        kind: NumberPrefix,
+        scope: Scope::PartNumbers,
+        coverage: Coverage { neighbors: (1 << first) - 1, ..span.coverage },
+    })?;
+    Some((alternative, terms[first].gap))
+}
+
+pub(super) fn is_unique_number(text: &QueryText<'_>) -> bool {
+    let (tokens, last) = (&text.tokens, text.tokens.len() - 1);
+    let is_brand = |index: usize, inner: usize| {
+        let word = text.get_word(index);
+        word.len() >= MIN_JOINED_LETTERS[0]
+            && !has_digit(word)
+            && tokens.get(inner).is_some_and(|it| it.gap > Gap::None)
+    };
+    create_code(tokens.iter().map(|token| token.text)).0.len() >= MIN_UNIQUE_CODE_BYTES
+        && !is_brand(0, 1)
+        && !is_brand(last, last)
 }
 
 pub(super) fn has_separate_word(text: &QueryText<'_>) -> bool {
@@ -181,7 +245,9 @@ pub(super) fn add_quoted_part_number(phrase: &Phrase, coverage: Coverage, query:
     }
 }
 
-pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
+/// If the query `is_part_number`, a span has all its numbers, and one of all terms matches only the starts
+/// of codes in other attributes.
+pub(super) fn add_code_spans(text: &QueryText<'_>, is_part_number: bool, query: &mut Query) {
     let terms = &text.terms;
     // With `nonSeparatorTokens`, a word may have digits too.
     let is_numeric =
@@ -199,17 +265,43 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
         }
         None => true,
     };
-    let boundaries =
-        SmallVec::<[usize; 16]>::from_iter((0..=terms.len()).filter(|&index| is_boundary(index)));
-    for (start_index, &first) in boundaries.iter().enumerate() {
-        for (group_count, &end) in (1..).zip(&boundaries[start_index + 1..]) {
+    // In `BMW-11427566327` and `11427566327/BMW`, the letters may be a brand instead of a group.
+    let is_joined_word = |index: usize, side: usize| {
+        let (word, outer) = match side {
+            0 => (&terms[index - 1], &terms[..index]),
+            _ => (&terms[index], &terms[index + 1..]),
+        };
+        let is_inside_number = match side {
+            0 => (outer.windows(2).rev())
+                .take_while(|it| it[1].gap < Gap::Space)
+                .any(|it| is_numeric(&it[0])),
+            _ => outer.iter().take_while(|it| it.gap < Gap::Space).any(is_numeric),
+        };
+        terms[index].gap == Gap::Punctuation
+            && !is_numeric(word)
+            && !is_inside_number
+            && text.get_word(word.first_token).len() >= MIN_JOINED_LETTERS[side]
+    };
+    let [starts, ends] = [0, 1].map(|side| {
+        let indexes = (0..=terms.len()).filter(|&it| is_boundary(it) || is_joined_word(it, side));
+        SmallVec::<[usize; 16]>::from_iter(indexes)
+    });
+    for first in starts {
+        for (group_count, &end) in (1..).zip(ends.iter().filter(|&&end| end > first)) {
             let (inner, before, after) =
                 (&terms[first..end], terms[..first].last(), terms.get(end));
             let has_number = inner.iter().any(is_numeric);
             let is_unit =
                 inner.len() == terms.len() || inner[1..].iter().all(|term| term.gap < Gap::Space);
             let is_run = group_count <= MAX_GROUP_COUNT && inner.iter().all(is_group);
-            if inner.iter().any(|term| term.kind == TermKind::Phrase) || !(is_unit || is_run) {
+            let [leading_word, trailing_word] = [(first, first.wrapping_sub(1)), (end, end)]
+                .map(|(index, word)| if is_boundary(index) { 0 } else { 1 << word });
+            let is_joined = leading_word | trailing_word != 0;
+            if inner.iter().any(|term| term.kind == TermKind::Phrase)
+                || !(is_unit || is_run)
+                || (is_joined && !has_number)
+                || (is_part_number && terms[..first].iter().chain(&terms[end..]).any(is_numeric))
+            {
                 continue;
             }
             // A negation ends a run of groups.
@@ -231,16 +323,31 @@ pub(super) fn add_code_spans(text: &QueryText<'_>, query: &mut Query) {
                 let mut span = Span::new(text, first, end - 1, token_range);
                 let is_long = span.term.get_canonical_form().len() >= MIN_CODE_KEY_BYTES;
                 let is_complete = if has_number { !omits_group } else { neighbors == 0 };
+                if inner.len() == terms.len() && is_part_number {
+                    if std::mem::replace(&mut span.scope, Scope::OtherAttributes) == Scope::All {
+                        span.add_code_prefix(query);
+                    }
+                    continue;
+                }
                 if is_long || is_complete {
-                    span.coverage.neighbors = if is_long { 0 } else { neighbors };
+                    let is_label = |it: &Term| LABELS.contains(&text.get_word(it.first_token));
+                    let needs_leading_word = leading_word != 0
+                        && span.term.get_canonical_form().len() < MIN_UNIQUE_CODE_BYTES
+                        && !before.is_some_and(is_label);
+                    span.coverage.neighbors = trailing_word
+                        | if needs_leading_word { leading_word } else { 0 }
+                        | if is_long { 0 } else { neighbors };
                     span.add_whole_codes(query);
                 }
                 // Short words beside other words are one part number only as a whole, and so is a
                 // short number beside another number, which any price or stock level may equal.
                 let is_beside_number = before.into_iter().chain(after).any(is_numeric);
                 if is_complete && (has_number || is_unit) && (is_long || !is_beside_number) {
-                    span.coverage.neighbors = neighbors;
-                    span.add_partial_codes(query);
+                    span.coverage.neighbors = neighbors | leading_word | trailing_word;
+                    match is_joined {
+                        true => span.add_code_prefix(query),
+                        false => span.add_partial_codes(query),
+                    }
                 }
             }
         }

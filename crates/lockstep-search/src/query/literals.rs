@@ -32,7 +32,7 @@ impl QueryText<'_> {
         self.negations.iter().flatten().filter_map(|term| self.get_term_range(term)).collect()
     }
 
-    fn get_term_range(&self, term: &Term) -> Option<Range<usize>> {
+    pub(super) fn get_term_range(&self, term: &Term) -> Option<Range<usize>> {
         Some(self.tokens.get(term.first_token)?.start..self.tokens.get(term.last_token)?.end)
     }
 }

@@ -13,9 +13,10 @@ mod tests;
 mod unfinished;
 
 use compact_str::CompactString;
+pub use lockstep_index::analysis::create_respelled_term;
 use lockstep_index::analysis::{
-    AttributeRole, Gap, Language, Namespace, Phrase, RESPELLED_SUFFIX, SynonymMap, Token,
-    TokenKind, TokenList, Tokenizer, has_other_spellings,
+    AttributeRole, Gap, Language, Namespace, Phrase, SynonymMap, Token, TokenKind, TokenList,
+    Tokenizer,
 };
 use lockstep_index::{PrefixSearch, Settings};
 
@@ -132,6 +133,8 @@ pub struct Coverage {
     pub neighbors: TermMask,
     /// The match counts only in a document that has [`Query::stop_word_phrase`].
     pub needs_stop_words: bool,
+    /// The match is one of [`QueryText::build_part_number_query`].
+    pub is_part_number: bool,
 }
 
 impl Coverage {
@@ -195,6 +198,10 @@ pub struct Query {
     pub stop_word_phrase: Vec<String>,
     /// The query is one complete part number.
     pub is_part_number: bool,
+    /// Besides, it has the alternatives of [`QueryText::build_word_query`].
+    pub has_word_reading: bool,
+    /// After other terms, the last one is one or two letters that may start a word.
+    pub ends_with_short_prefix: bool,
     /// Words were left out because of a limit.
     pub is_degraded: bool,
 }
@@ -272,7 +279,32 @@ impl<'a> QueryText<'a> {
 
     /// The ordinary reading.
     pub fn build_query(&self) -> Query {
-        alternatives::build_query(self)
+        alternatives::build_query(self, false)
+    }
+
+    /// The ordinary reading of a complete part number, without typos and without the part numbers that
+    /// the whole query or only some of its numbers match. A text with a stop word has none, because its other words alone are a
+    /// different number.
+    pub fn build_word_query(&self) -> Option<Query> {
+        let has_stop_word = self.tokens.iter().any(|token| token.kind == TokenKind::StopWord);
+        (!has_stop_word).then(|| alternatives::build_query(self, true))
+    }
+
+    /// Whether the text of a part number is too long to have a part's spelling by chance, and neither of
+    /// its ends can be a brand.
+    pub fn is_unique_number(&self) -> bool {
+        codes::is_unique_number(self)
+    }
+
+    /// The match of one or two last characters with the start of a part number, as in `Bosch 09`,
+    /// and the separator before them.
+    pub fn build_short_code_prefix(&self) -> Option<(Alternative, Gap)> {
+        codes::build_short_code_prefix(self)
+    }
+
+    /// The length of term `index` in the text, in bytes.
+    pub fn measure_term(&self, index: usize) -> usize {
+        self.get_term_range(&self.terms[index]).map_or(0, |range| range.len())
     }
 
     /// The reading as one complete part number, if the text can be one. It applies if a document has
@@ -314,6 +346,22 @@ impl<'a> QueryText<'a> {
 impl Query {
     pub fn get_all_terms(&self) -> TermMask {
         TermMask::MAX.unbounded_shr((MAX_TERM_COUNT - self.term_count) as u32)
+    }
+
+    /// Joins the result of [`QueryText::build_word_query`] and the reading as a part number, whose
+    /// matches then have every term.
+    pub fn add_part_number(&mut self, part_number: Self) {
+        for alternative in part_number.alternatives {
+            let coverage = self.cover_all_terms(alternative.coverage);
+            self.alternatives.push(Alternative { coverage, ..alternative });
+        }
+        (self.is_part_number, self.has_word_reading) = (true, true);
+        self.is_degraded |= part_number.is_degraded;
+    }
+
+    /// Returns `coverage` with all terms and pairs of this query.
+    pub fn cover_all_terms(&self, coverage: Coverage) -> Coverage {
+        Coverage { terms: self.get_all_terms(), pairs: self.get_all_terms() >> 1, ..coverage }
     }
 
     fn add_term(
@@ -374,9 +422,4 @@ impl Query {
             }
         }
     }
-}
-
-/// The term of the decimals that equal `word` in another spelling, if there are any.
-pub fn create_respelled_term(word: &str) -> Option<CompactString> {
-    has_other_spellings(word).then(|| CompactString::new(word) + RESPELLED_SUFFIX)
 }

@@ -238,6 +238,8 @@ fn generate_expression(
     if random.sample_percent(15) {
         // As a range slider sends it.
         let path = random.choose_item(&["price", "stock"]);
+        // An offer has neither, and a deletion may not negate an attribute that no document has.
+        let path = if let &[only_path] = paths { only_path } else { path };
         let [low, high] = [0; 2].map(|_| i128::from(random.sample_zipf(3000)));
         let has_low = test_scalars(path, move |value| value.hundredths >= Some(low * 100));
         let has_high =

@@ -1,5 +1,6 @@
 //! Tests of read requests against an in-process engine.
 
+mod brand_typing;
 mod catalog_cases;
 mod changed_numbers;
 mod client;
@@ -17,6 +18,7 @@ mod hidden_data;
 mod last_timestamps;
 mod nested_numbers;
 mod parameters;
+mod part_number_readings;
 mod part_number_typing;
 mod part_numbers;
 mod price_model;

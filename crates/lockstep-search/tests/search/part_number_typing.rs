@@ -12,7 +12,7 @@ use crate::harness::TestEngine;
 use crate::text_model_words::{list_zero_variants, split_tokens, strip_leading_zeros};
 
 /// Numbers in the formats of car makers, their suppliers, and makers of electronics and toys.
-const REAL_NUMBERS: &str = "04465-0K090|15400-PLM-A02|15400-PLM-A20|45022-S5A-J00|45022-S5A-J|\
+pub const REAL_NUMBERS: &str = "04465-0K090|15400-PLM-A02|15400-PLM-A20|45022-S5A-J00|45022-S5A-J|\
     17220-R0A-A11|90915-YZZD2|0 986 494 524|F 026 400 374|A 000 477 00 09|1K0 615 710 A|\
     34 11 6 794 300|13.0460-7184.2|24.0125-0113.1|09.A820.11|382.0716.0|47.02.01.019|574.180|\
     W 712/52|HU 7008 z|OC 205/1|P 85 020|GDB1330|VKBA 3644|BKR6E-11|K000314|FL-820-S|PF48E|\
@@ -34,7 +34,7 @@ fn list_configurations() -> [(&'static str, Value); 5] {
 }
 
 /// Few characters make equal numbers, common prefixes and runs of zeros frequent.
-fn generate_number(random: &mut Random) -> String {
+pub fn generate_number(random: &mut Random) -> String {
     let groups = (0..=random.sample_below(4)).map(|index| {
         let alphabet = random.choose_item(&["00012", "0001248", "01236", "AK", "ADEOR", "0A1"]);
         let characters =

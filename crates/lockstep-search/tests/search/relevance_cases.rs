@@ -380,3 +380,20 @@ fn the_length_of_an_excluded_title_orders_no_hits() {
     let response = engine.run_parsed_search(&request).unwrap();
     assert_eq!(get_ids(&response["hits"]), [1, 2], "the order depends on name_de");
 }
+
+#[test]
+fn one_or_two_last_letters_never_outweigh_a_complete_word() {
+    let documents = json!([
+        {"id": 1, "name": "Pump", "brand": "Halden", "category": "P pu"},
+        {"id": 2, "name": "Alternator", "brand": "Varnox"},
+        {"id": 3, "name": "Alternator", "brand": "Varnox", "description": "with pulley"},
+        {"id": 4, "name": "Alternator pulley", "brand": "Varnox"},
+        {"id": 5, "name": "Шкив", "brand": "Halden"},
+    ]);
+    let engine = TestEngine::with_index(json!({}), documents);
+    for (query, expected) in
+        [("Varnox p", [4, 3, 2, 1]), ("Varnox pu", [4, 3, 2, 1]), ("Varnox шк", [2, 3, 4, 5])]
+    {
+        assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
+    }
+}

@@ -108,6 +108,14 @@ fn spell_decimal(hundredths: u64, random: &mut Random) -> String {
         .map_or(text.clone(), |it| format!(".{it}"))
 }
 
+/// Whether two spellings of one value match: an integer finds `2.0` and `2.00`, and no decimal finds it.
+fn is_equal_spelling(query: &str, stored: &str) -> bool {
+    match query.contains('.') {
+        true => stored.contains('.'),
+        false => !stored.ends_with(".000") || matches!(stored, "0.000" | ".000"),
+    }
+}
+
 #[test]
 fn decimals_match_if_their_values_are_equal() {
     const VALUES: [u64; 12] = [0, 5, 50, 55, 100, 105, 150, 500, 1000, 1050, 1200, 12000];
@@ -124,7 +132,11 @@ fn decimals_match_if_their_values_are_equal() {
     let price_engine = TestEngine::with_index(json!({}), prices.collect());
     for value in VALUES.repeat(6) {
         let number = spell_decimal(value, &mut random);
-        let ids = values.iter().positions(|&it| it == value).collect_vec();
+        let equal_ids = values.iter().positions(|&it| it == value);
+        let ids = equal_ids
+            .clone()
+            .filter(|&id| is_equal_spelling(&number, &spellings[id]))
+            .collect_vec();
         for (query, format) in [
             (format!("{number} "), "Shim [N] mm"),
             (format!("shim {number}mm"), "[Shim] [N] [mm]"),
@@ -140,7 +152,10 @@ fn decimals_match_if_their_values_are_equal() {
         }
         let response = price_engine.run_search(json!({"q": format!("{number} "), "limit": 1000}));
         let actual = get_ids(&response.unwrap()["hits"]).into_iter().map(|id| id as usize - 9000);
-        assert_eq!(actual.sorted().collect_vec(), ids, "price {number}");
+        // A JSON number has no groups of thousands.
+        let is_decimal_number = |id: usize| id.is_multiple_of(2) && spellings[id].contains('.');
+        let expected = equal_ids.filter(|&id| ids.contains(&id) || is_decimal_number(id));
+        assert_eq!(actual.sorted().collect_vec(), expected.collect_vec(), "price {number}");
     }
     names
         .iter()
@@ -298,7 +313,7 @@ fn the_completion_of_a_model_in_the_title_precedes_its_last_number_in_another_at
     let engine =
         TestEngine::with_index(json!({"searchableAttributes": ["name", "interface"]}), documents);
     for (query, expected) in
-        [("C10K12", &[4, 3, 2, 1][..]), ("C10K 12", &[4, 2, 3, 1]), ("C10K12.0", &[4, 2])]
+        [("C10K12", &[4, 3, 2, 1][..]), ("C10K 12", &[4, 2, 3, 1]), ("C10K12.0", &[2])]
     {
         assert_eq!(engine.search_ids(json!({"q": query})), expected, "{query}");
     }
@@ -376,7 +391,9 @@ fn every_number_ranks_its_own_spelling_before_equal_numbers() {
         let names = numbers.iter().map(format_name).collect_vec();
         let engine = index_names(json!({}), &names);
         for (value, spelling) in numbers.iter().flatten().unique() {
-            let expected = numbers.iter().positions(|it| it.iter().any(|it| it.0 == *value));
+            let is_equal =
+                |it: &(u64, String)| it.0 == *value && is_equal_spelling(spelling, &it.1);
+            let expected = numbers.iter().positions(|it| it.iter().any(is_equal));
             let expected = expected.collect_vec();
             for query in [format!("{prefix}{spelling} "), format!("{prefix}{spelling} mm ")] {
                 let ids = search_names(&engine, &query).into_iter().map(|hit| hit.0).collect_vec();
@@ -388,6 +405,32 @@ fn every_number_ranks_its_own_spelling_before_equal_numbers() {
                 let ids = search_names(&engine, &query).into_iter().map(|hit| hit.0);
                 assert_eq!(ids.sorted().collect_vec(), expected, "{query}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_decimal_matches_no_integer_and_an_integer_no_group_of_thousands() {
+    let documents = r#"[
+        {"id": 901, "name": "Glow plug 1.9 TDI", "stock": 2, "offers": [{"count": 2}]},
+        {"id": 902, "name": "Glow plug 2.0 TDI"},
+        {"id": 903, "name": "Glow plug TDI", "liters": 2.0},
+        {"id": 904, "name": "Jack 2.000 kg"},
+        {"id": 905, "name": "Jack 2 kg"}
+    ]"#;
+    for attributes in [&["*"][..], &["name", "stock", "offers", "liters"]] {
+        let engine = TestEngine::with_index(json!({"searchableAttributes": attributes}), json!([]));
+        engine.write_documents("parts", lockstep_types::WriteMethod::Replace, documents);
+        for (query, expected) in [
+            ("glow plug 2.0 tdi", &[902, 903][..]),
+            ("glow plug 2,0", &[902, 903]),
+            ("glow plug 2 tdi", &[902, 901, 903]),
+            ("plug -\"2.0\"", &[901]),
+            ("2 kg", &[905]),
+            ("2.000 kg", &[904]),
+        ] {
+            let ids = engine.search_ids(json!({"q": query, "matchingStrategy": "all"}));
+            assert_eq!(ids, expected, "{query} in {attributes:?}");
         }
     }
 }

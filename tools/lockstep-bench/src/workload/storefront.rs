@@ -32,11 +32,6 @@ pub(super) fn generate_searches(
         QueryKind::Refinement => search.query = generate_text(part, random),
         _ => {}
     }
-    // The start of a year can be another part's complete number, as `20` is `000000020`. Such a query
-    // returns no prefix matches.
-    if kind == QueryKind::Keystroke && search.query.bytes().all(|byte| byte.is_ascii_digit()) {
-        search.source_id = None;
-    }
     if kind != QueryKind::Keystroke {
         add_refinements(&mut search.filter, part, random);
         if kind == QueryKind::CategoryPage || random.sample_percent(50) {

@@ -14,4 +14,4 @@ pub use matches::ScalarMatch;
 pub(crate) use matches::find_matches;
 pub(crate) use overlay::ScalarOverlay;
 pub(crate) use table::{FieldEntries, ScalarTable, TermCollector};
-pub use term::ScalarRules;
+pub use term::{ScalarRules, matches_scalar_word};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::analysis::{ANY_KEY_SUFFIX, get_field_name, has_part_number_key};
+use crate::analysis::{ANY_KEY_SUFFIX, RESPELLED_SUFFIX, get_field_name, has_part_number_key};
 use crate::{FlatField, FlatValue, RawField, Settings, get_top_level_name, iterate_members};
 
 /// Nested numbers are scalar terms only in these attributes. Others, such as the years of a fitment
@@ -27,7 +27,7 @@ const FIRST_DECIMAL_TERM: u64 = FALSE_TERM + 2;
 const FRACTION_COUNT: u64 = 10_u64.pow(MAX_DECIMAL_DIGITS as u32);
 
 /// Returns the term of a word such as `12`, `12.99` or `true`. It is below `2^34`, and equal for
-/// equal numbers.
+/// equal decimals. That of `12.0` differs from that of `12`.
 #[inline]
 pub(super) fn encode_word(word: &str) -> Option<u64> {
     let bytes = word.as_bytes();
@@ -40,15 +40,16 @@ pub(super) fn encode_word(word: &str) -> Option<u64> {
         ([], b"true") => Some(FALSE_TERM + 1),
         ([] | [b'0', _, ..], _) => None,
         (_, []) => Some(value),
+        _ if rest == RESPELLED_SUFFIX.as_bytes() => {
+            Some(FIRST_DECIMAL_TERM + value * FRACTION_COUNT)
+        }
         (_, [b'.', fraction @ ..]) if (1..=MAX_DECIMAL_DIGITS).contains(&fraction.len()) => {
             let append_digit = |index: u64, digit: &u8| {
                 digit.is_ascii_digit().then(|| index * 10 + u64::from(digit - b'0'))
             };
             let scale = 10_u64.pow((MAX_DECIMAL_DIGITS - fraction.len()) as u32);
-            Some(match fraction.iter().try_fold(0, append_digit)? {
-                0 => value,
-                index => FIRST_DECIMAL_TERM + value * FRACTION_COUNT + index * scale,
-            })
+            let index = fraction.iter().try_fold(0, append_digit)?;
+            Some(FIRST_DECIMAL_TERM + value * FRACTION_COUNT + index * scale)
         }
         _ => None,
     }
@@ -67,6 +68,13 @@ pub(super) fn iterate_completions(term: u64) -> impl Iterator<Item = Range<u64>>
 pub(super) fn iterate_term_ranges(term: u64, is_exact: bool) -> impl Iterator<Item = Range<u64>> {
     let exact_range = is_exact.then_some(term..term + 1).into_iter();
     exact_range.chain(iterate_completions(term).take_while(move |_| !is_exact))
+}
+
+/// Whether the scalar `text` has the term of `word`, or with `is_prefix` that of a completion.
+pub fn matches_scalar_word(text: &str, word: &str, is_prefix: bool) -> bool {
+    encode_word(text).zip(encode_word(word)).is_some_and(|(stored, term)| {
+        iterate_term_ranges(term, !is_prefix).any(|terms| terms.contains(&stored))
+    })
 }
 
 /// A string counts only as a price with two decimals, which a CSV column without a type holds.
@@ -243,8 +251,8 @@ mod tests {
 
     #[test]
     fn only_equal_values_have_equal_terms() {
-        assert_eq!(["12.00", "0.50"].map(encode_word), ["12", "0.5"].map(encode_word));
-        let words = "0 5 50 999999 false true 0.0001 0.5 0.05 0.9999 1.5 999999.9999";
+        assert_eq!(["12.00", "0.50"].map(encode_word), ["12.0", "0.5"].map(encode_word));
+        let words = "0 0.0 5 5.0 50 999999 false true 0.0001 0.5 0.05 0.9999 1.5 999999.9999";
         let terms = Vec::from_iter(words.split(' ').map(|word| encode_word(word).unwrap()));
         assert!(terms.iter().all_unique() && terms.iter().all(|&term| term < 1 << 34));
         for word in ["", "05", "1000000", "1.", ".5", "1.23456", "1e3", "1.5e3", "5x", "null"] {

@@ -5,9 +5,12 @@
 //! path that ends like a pattern. An alternative with too many candidates is left out, and the answer is
 //! degraded.
 
+use std::collections::BTreeMap;
+
 use croaring::Bitmap;
+use itertools::Itertools;
 use lockstep_index::analysis::{
-    ANY_KEY_SUFFIX, CodePattern, Namespace, RESPELLED_SUFFIX, create_path_suffix_term,
+    ANY_KEY_SUFFIX, CodePattern, Namespace, create_path_suffix_term, create_respelled_term,
 };
 use lockstep_index::text::{TextBuilder, TypoAutomaton, ValueTerm};
 use lockstep_index::{FlatField, Flattener};
@@ -54,6 +57,28 @@ pub(super) fn expand_in_data_keys(alternatives: &[Alternative], sets: &mut [Sour
             }
         }
     }
+}
+
+/// Adds the sources of `alternative` among the ascending `candidates`, by reading their documents. The
+/// request has no `attributesToSearchOn`, and the scope has no title.
+pub(super) fn expand_in_documents(
+    alternative: &Alternative,
+    set: &mut SourceSet<'_>,
+    candidates: &[u32],
+) {
+    let filter = set.nested_scalars.clone();
+    let (mut matcher, mut zones) =
+        (ValueMatcher::new(&filter, alternative), BTreeMap::<_, Vec<_>>::new());
+    let (mut flattener, mut buffer) = (Flattener::new(), Vec::new());
+    for &ordinal in candidates {
+        let values = flattener.flatten(set.view.read_document(ordinal, &mut buffer)).iter();
+        for zone in
+            values.filter_map(|value| matcher.match_value(&value, |_| true)).sorted().dedup()
+        {
+            zones.entry(zone).or_default().push(ordinal);
+        }
+    }
+    zones.into_iter().for_each(|(zone, ordinals)| set.add_documents(alternative, zone, &ordinals));
 }
 
 /// Returns alternatives that match every document with a path that a leading `*` selects. Returns
@@ -132,7 +157,9 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
                 break;
             };
             let values = flattener.flatten(document).iter();
-            let zones = Vec::from_iter(values.filter_map(|value| self.match_value(&value)));
+            let zones = Vec::from_iter(values.filter_map(|value| {
+                self.match_value(&value, |name| name.ends_with(ANY_KEY_SUFFIX))
+            }));
             for ((zone, documents), matches) in candidates.iter().zip(&mut matches) {
                 // Only the postings tell whether a value is the title.
                 let has_zone = zones.iter().any(|it| it == zone || zone.title_length > 0);
@@ -144,13 +171,12 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
         }
     }
 
-    /// Returns the zone of `value`, if it is under a selected key that looks like data and matches.
-    fn match_value(&mut self, value: &FlatField<'_>) -> Option<Zone> {
+    /// Returns the zone of `value`, if it is selected, its field's name satisfies `is_read`, and it matches.
+    fn match_value(&mut self, value: &FlatField<'_>, is_read: fn(&str) -> bool) -> Option<Zone> {
         if !self.filter.is_selected(value.path) || self.filter.is_scalar_term(value) {
             return None;
         }
-        let name =
-            self.analyzer.find_field_name(value).filter(|it| it.ends_with(ANY_KEY_SUFFIX))?;
+        let name = self.analyzer.find_field_name(value).filter(|it| is_read(it))?;
         let zone = find_zone(self.filter.get_role(name), self.alternative.scope)?;
         let terms = self.analyzer.list_terms(value);
         self.matches_terms(&terms).then_some(zone)
@@ -160,8 +186,9 @@ impl<'m, 'a> ValueMatcher<'m, 'a> {
         let words = Vec::from_iter(terms.iter().filter(|term| term.namespace == Namespace::Words));
         let has_word = |text: &str, position: u32| {
             let rest = &words[words.partition_point(|word| word.position < position)..];
+            let respelled = create_respelled_term(text);
             (rest.iter().take_while(|word| word.position == position))
-                .any(|word| word.text.trim_end_matches(RESPELLED_SUFFIX) == text)
+                .any(|word| word.text == text || respelled.as_deref() == Some(&word.text))
         };
         match &self.alternative.pattern {
             Pattern::Term { namespace, text, is_prefix } => terms.iter().any(|term| {

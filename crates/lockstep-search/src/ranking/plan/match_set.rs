@@ -12,9 +12,10 @@ use lockstep_types::{WorkContext, WorkError};
 use smallvec::smallvec;
 
 use super::decisions::{Counts, Decider, DecisionRule, MIN_MATCH_COUNT, Stage, get_rarity_limit};
-use super::expansion::{expand_alternatives, expand_with_neighbors, has_candidate_limits};
+use super::expansion::{expand_alternatives, expand_with_neighbors};
 use super::match_rule::MatchRule;
 use super::negations::intersect_negations;
+use super::part_numbers::PartNumberReading;
 use super::sources::{Source, SourceSet};
 use super::stop_words::MAX_STOP_WORD_CANDIDATE_COUNT;
 use crate::query::{MatchKind, Query, QueryText, TermMask, iterate_terms};
@@ -48,48 +49,78 @@ pub(crate) struct MatchSet<'a> {
 }
 
 /// Counts the documents that the tenant may see.
-struct Counter<'c> {
+pub(super) struct Counter<'c> {
     filters: Vec<DocumentFilter<'c>>,
-    decider: &'c Decider,
+    pub decider: &'c Decider,
     /// That of the whole index.
     document_count: u64,
     has_tenant: bool,
     /// The tenant's documents in this partition, once they are counted.
     visible_count: Option<u64>,
     work: &'c WorkContext,
-    scratch: &'c mut Scratch,
+    pub scratch: &'c mut Scratch,
     batch: Vec<u32>,
 }
 
 impl Counter<'_> {
     /// The number of documents in the union that `select` returns for each segment, up to `max_count`.
-    fn count_union(
+    pub fn count_union(
         &mut self,
         sets: &[SourceSet<'_>],
         max_count: usize,
         select: impl for<'s> Fn(&'s SourceSet<'_>) -> Union<'s>,
     ) -> Result<usize, WorkError> {
         let mut count = 0;
-        for (set, &filter) in sets.iter().zip(&self.filters) {
+        for (number, set) in sets.iter().enumerate() {
             let union = select(set);
             let Some(longest) = union.get_runs().first().map(|run| run.count_documents()) else {
                 continue;
             };
-            let min_count =
-                filter.count_rejected().map_or(0, |rejected| longest.saturating_sub(rejected));
+            let min_count = self.filters[number]
+                .count_rejected()
+                .map_or(0, |rejected| longest.saturating_sub(rejected));
             if count + min_count as usize >= max_count {
                 return Ok(max_count);
             }
-            let mut scan = MatchScan::new(Condition::from_union(union), filter, 0);
-            while scan.advance(max_count - count, &mut self.batch, self.scratch) {
-                self.work.check_cancellation()?;
-                count += self.batch.drain(..).len();
-                if count >= max_count {
-                    return Ok(max_count);
-                }
+            count += self.count_matches(number, Condition::from_union(union), max_count - count)?;
+            if count == max_count {
+                break;
             }
         }
         Ok(count)
+    }
+
+    /// The number of matches of `condition` in segment `number`, up to `max_count`.
+    pub fn count_matches(
+        &mut self,
+        number: usize,
+        condition: Condition<'_>,
+        max_count: usize,
+    ) -> Result<usize, WorkError> {
+        let (mut scan, mut count) = (MatchScan::new(condition, self.filters[number], 0), 0);
+        while count < max_count && scan.advance(max_count - count, &mut self.batch, self.scratch) {
+            self.work.check_cancellation()?;
+            count += self.batch.drain(..).len();
+        }
+        Ok(count.min(max_count))
+    }
+
+    /// Lists the matches of `condition` in segment `number`, unless there are over `max_count`.
+    pub fn list_matches(
+        &mut self,
+        number: usize,
+        condition: Condition<'_>,
+        max_count: usize,
+    ) -> Result<Option<Vec<u32>>, WorkError> {
+        let (mut scan, mut ordinals) =
+            (MatchScan::new(condition, self.filters[number], 0), Vec::new());
+        while scan.advance(max_count + 1 - ordinals.len(), &mut ordinals, self.scratch) {
+            self.work.check_cancellation()?;
+            if ordinals.len() > max_count {
+                return Ok(None);
+            }
+        }
+        Ok(Some(ordinals))
     }
 
     fn count_term(
@@ -102,7 +133,7 @@ impl Counter<'_> {
     }
 
     /// Whether the whole index has a document in a selected source.
-    fn has_document(
+    pub fn has_document(
         &mut self,
         sets: &[SourceSet<'_>],
         (stage, term): (Stage, usize),
@@ -115,7 +146,7 @@ impl Counter<'_> {
 
     /// Any long query has a truncated key, which changes the answer only if a document has it.
     /// It only marks the answer as degraded, which any one partition can do.
-    fn has_truncated_match(
+    pub fn has_truncated_match(
         &mut self,
         query: &Query,
         sets: &[SourceSet<'_>],
@@ -127,7 +158,7 @@ impl Counter<'_> {
 
     /// Restricts the sources that need stop words to the documents that have them. If there are too
     /// many candidates, removes these sources and returns `false`.
-    fn check_stop_words(
+    pub fn check_stop_words(
         &mut self,
         query: &Query,
         sets: &mut [SourceSet<'_>],
@@ -157,16 +188,13 @@ impl Counter<'_> {
         max_count: usize,
         select: impl for<'s> Fn(&'s SourceSet<'_>) -> Condition<'s>,
     ) -> Result<Option<Vec<Vec<u32>>>, WorkError> {
-        let (mut lists, mut remaining_count) = (vec![Vec::new(); sets.len()], max_count);
-        for ((set, &filter), ordinals) in sets.iter().zip(&self.filters).zip(&mut lists) {
-            let mut scan = MatchScan::new(select(set), filter, 0);
-            while scan.advance(remaining_count + 1 - ordinals.len(), ordinals, self.scratch) {
-                self.work.check_cancellation()?;
-                if ordinals.len() > remaining_count {
-                    return Ok(None);
-                }
-            }
+        let (mut lists, mut remaining_count) = (Vec::new(), max_count);
+        for (number, set) in sets.iter().enumerate() {
+            let Some(ordinals) = self.list_matches(number, select(set), remaining_count)? else {
+                return Ok(None);
+            };
             remaining_count -= ordinals.len();
+            lists.push(ordinals);
         }
         Ok(Some(lists))
     }
@@ -240,37 +268,12 @@ impl<'a> MatchSet<'a> {
             known,
             complete: None,
         };
-        let mut match_strategy = strategy;
-        if let Some(mut query) = text.build_part_number_query() {
-            let (whole, others) = query.alternatives.split_at(1);
-            decider.begin_candidate_stage(Stage::PartNumberCandidates);
-            expand_alternatives(whole, &mut this.sets);
-            let is_complete = counter.has_document(&this.sets, (Stage::PartNumber, 0), |_| true)?;
-            if is_complete && text.has_separate_word() {
-                match_strategy = MatchingStrategy::All;
-            } else if is_complete {
-                decider.begin_candidate_stage(Stage::Candidates);
-                expand_alternatives(others, &mut this.sets);
-                query.is_degraded |= !query.stop_word_phrase.is_empty()
-                    && !counter.check_stop_words(&query, &mut this.sets)?;
-                this.finish_sources(1);
-                query.is_degraded |= counter.has_truncated_match(&query, &this.sets)?;
-                return Ok(Self {
-                    query: query.into(),
-                    rule: MatchRule { term_count: 1, required_terms: 1, max_missing_count: 0 },
-                    ..this
-                });
-            } else if !text.has_separate_word() && !has_candidate_limits(&this.sets) {
-                // Most partitions lack a number that exists. This saves them a second round.
-                decider.describe_other_outcome((Stage::PartNumber, 0), || {
-                    expand_alternatives(others, &mut this.sets);
-                    counter
-                        .count_union(&this.sets, 1, |set| set.collect_union(|_| true))
-                        .map(|it| it == 0)
-                })?;
-            }
-            this.sets.iter_mut().for_each(|set| set.sources.clear());
-        }
+        let reading = this.read_part_number(text, &mut counter)?;
+        let match_strategy = match reading {
+            PartNumberReading::Complete => return Ok(this),
+            PartNumberReading::BesideWord => MatchingStrategy::All,
+            PartNumberReading::Absent { .. } => strategy,
+        };
         this.query = text.build_query().into();
         decider.begin_candidate_stage(Stage::Candidates);
         expand_with_neighbors(&this.query.alternatives, &mut this.sets);
@@ -283,6 +286,12 @@ impl<'a> MatchSet<'a> {
         }
         this.sets.iter_mut().for_each(|set| set.require_neighbors(counter.scratch));
         this.sets.iter_mut().for_each(SourceSet::prefetch_sources);
+        if reading == (PartNumberReading::Absent { lacks_matches: true }) {
+            this.describe_complete_part_number(&mut counter)?;
+        }
+        if matches!(strategy, MatchingStrategy::Any | MatchingStrategy::All) {
+            this.add_short_code_prefix(text, &mut counter)?;
+        }
         if counter.has_truncated_match(&this.query, &this.sets)? {
             Rc::make_mut(&mut this.query).is_degraded = true;
         }
@@ -308,7 +317,7 @@ impl<'a> MatchSet<'a> {
         Ok(this)
     }
 
-    fn finish_sources(&mut self, term_count: usize) {
+    pub(super) fn finish_sources(&mut self, term_count: usize) {
         for set in &mut self.sets {
             set.prefetch_sources();
             set.merged_sources.resize_with(term_count, Default::default);

@@ -9,6 +9,7 @@ pub(super) mod match_rule;
 pub(super) mod match_set;
 mod negations;
 pub(super) mod nested_scalars;
+mod part_numbers;
 mod searched_fields;
 mod source_builder;
 pub(super) mod sources;

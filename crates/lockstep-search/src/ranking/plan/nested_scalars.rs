@@ -13,8 +13,8 @@ use std::rc::Rc;
 
 use croaring::Bitmap;
 use itertools::Itertools;
-use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole, trim_decimal_zeros};
-use lockstep_index::scalars::{ScalarMatch, ScalarRules};
+use lockstep_index::analysis::{ANY_KEY_SUFFIX, AttributeRole};
+use lockstep_index::scalars::{ScalarMatch, ScalarRules, matches_scalar_word};
 use lockstep_index::{
     FlatField, FlatValue, Flattener, IndexView, SegmentView, is_path_within,
     matches_attribute_pattern,
@@ -211,9 +211,7 @@ impl<'a> NestedScalarFilter<'a> {
                 FlatValue::Bool(false) => "false",
                 FlatValue::Null | FlatValue::EmptyArray | FlatValue::EmptyObject => return false,
             };
-            trim_decimal_zeros(text).strip_prefix(word).is_some_and(|rest| {
-                rest.is_empty() != is_prefix && rest.bytes().all(|byte| byte.is_ascii_digit())
-            })
+            matches_scalar_word(text, word, is_prefix)
         };
         let (mut ordinals, mut buffer, mut flattener) =
             (list_live_documents(segment, found, path), Vec::new(), Flattener::new());

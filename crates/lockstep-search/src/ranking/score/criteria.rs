@@ -11,7 +11,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TextRule};
+use super::rules::{Cost, NO_MATCH, NO_TITLE, RuleSet, TermWeight, TextRule};
 use crate::query::{MAX_TERM_COUNT, iterate_terms};
 use crate::ranking::plan::match_set::{MatchSet, is_category_match};
 use crate::ranking::plan::sources::SourceSet;
@@ -125,16 +125,16 @@ impl<'s> Criteria<'s> {
         let (query, rule) = (&matches.query, matches.rule);
         // Criteria are numbered in blocks: terms, categories, pairs and equality.
         let [first_category, first_pair, equality] = [1, 2, 3].map(|block| block * MAX_TERM_COUNT);
-        let is_last = |term: usize| term + 1 == query.term_count;
+        let get_weight = |term| TermWeight::from_query(query, term);
         let mut absence_costs = SmallVec::<[_; 16]>::new();
         absence_costs.extend((0..query.term_count).map(|term| {
             let is_required = rule.max_missing_count == 0 || rule.required_terms >> term & 1 != 0;
-            (term, if is_required { NO_MATCH } else { rules.get_missing_cost(is_last(term)) })
+            (term, if is_required { NO_MATCH } else { rules.get_missing_cost(get_weight(term)) })
         }));
         let categories = if rules.counts_categories { matches.category_terms } else { 0 };
         absence_costs.extend(
             iterate_terms(categories)
-                .map(|term| (first_category + term, rules.get_category_cost(is_last(term)))),
+                .map(|term| (first_category + term, rules.get_category_cost(get_weight(term)))),
         );
         absence_costs.extend(iterate_terms(query.number_pairs | query.word_pairs).map(|pair| {
             (first_pair + pair, rules.get_pair_cost(query.number_pairs >> pair & 1 != 0))
@@ -156,7 +156,7 @@ impl<'s> Criteria<'s> {
                 })
             };
             for term in iterate_terms(coverage.terms) {
-                add_member(term, rules.get_match_cost(source.kind, zone, is_last(term)));
+                add_member(term, rules.get_term_cost(query, term, source, zone));
             }
             let named_terms = match coverage.is_whole_query {
                 true => categories,

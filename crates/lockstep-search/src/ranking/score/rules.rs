@@ -5,9 +5,9 @@ use lockstep_index::columns::MatchSet;
 use lockstep_index::filter::{Filter, SplitFilter};
 use lockstep_index::{ProximityPrecision, RankingRule, Settings};
 
-use crate::query::MatchKind;
+use crate::query::{MatchKind, Query};
 use crate::ranking::SortCriterion;
-use crate::ranking::plan::sources::Zone;
+use crate::ranking::plan::sources::{Source, Zone};
 use crate::request::ExcludedAttributes;
 
 /// What decides which of the matches are hits.
@@ -41,11 +41,32 @@ pub(crate) fn remove_title_length(cost: Cost) -> Cost {
     cost & !Cost::from(NO_TITLE)
 }
 
-/// Points that a term loses under `words`. The second number applies to the last term, which usually
-/// names the kind of part.
-pub(crate) const OUTSIDE_TITLE_POINTS: [u64; 2] = [2, 4];
-pub(crate) const MISSING_POINTS: [u64; 2] = [5, 6];
-pub(crate) const OUTSIDE_CATEGORY_POINTS: [u64; 2] = [1, 2];
+/// Selects the points of a term.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TermWeight {
+    Ordinary,
+    /// It usually names the kind of part.
+    Last,
+    /// Its points differ by less than a missing word loses beyond one outside the title.
+    ShortPrefix,
+}
+
+impl TermWeight {
+    pub fn from_query(query: &Query, term: usize) -> Self {
+        match term + 1 == query.term_count {
+            false => Self::Ordinary,
+            true if query.ends_with_short_prefix => Self::ShortPrefix,
+            true => Self::Last,
+        }
+    }
+}
+
+/// Points that a term loses under `words`, by its [`TermWeight`].
+pub(crate) const OUTSIDE_TITLE_POINTS: [u64; 3] = [2, 4, 1];
+pub(crate) const MISSING_POINTS: [u64; 3] = [5, 6, 2];
+pub(crate) const OUTSIDE_CATEGORY_POINTS: [u64; 3] = [1, 2, 0];
+/// What a document loses that has only the words of a complete part number. A mention loses less.
+pub(crate) const WORD_READING_POINTS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TextRule {
@@ -202,8 +223,30 @@ impl RuleSet {
         self.get_unit(rule) * ((1 << rule.get_bit_count()) - 1)
     }
 
-    pub fn get_match_cost(&self, kind: MatchKind, zone: Zone, is_last_term: bool) -> Cost {
-        let outside_points = OUTSIDE_TITLE_POINTS[usize::from(is_last_term)];
+    /// The cost of `term` for the documents of `source`, which are in `zone`.
+    pub fn get_term_cost(
+        &self,
+        query: &Query,
+        term: usize,
+        source: &Source<'_>,
+        zone: Zone,
+    ) -> Cost {
+        let weight = TermWeight::from_query(query, term);
+        // The last term carries the cost of a complete part number, and the loss of its other reading.
+        match (source.coverage.is_part_number, weight) {
+            (true, TermWeight::Ordinary) => 0,
+            (true, _) => self.get_match_cost(source.kind, zone, TermWeight::Last),
+            (false, _) => {
+                let is_charged = query.has_word_reading && weight != TermWeight::Ordinary;
+                self.get_match_cost(source.kind, zone, weight)
+                    + u64::from(is_charged) * WORD_READING_POINTS * self.get_unit(TextRule::Points)
+            }
+        }
+    }
+
+    fn get_match_cost(&self, kind: MatchKind, zone: Zone, weight: TermWeight) -> Cost {
+        let (outside_points, is_last_term) =
+            (OUTSIDE_TITLE_POINTS[weight as usize], weight != TermWeight::Ordinary);
         let zone_points = if zone.title_length > 0 { 0 } else { outside_points };
         let (points, typo_count, inexactness) = match kind {
             MatchKind::Verbatim => (zone_points, 0, 0),
@@ -223,6 +266,8 @@ impl RuleSet {
             MatchKind::PartialCodePrefix => (3, 0, 2),
             MatchKind::Mention => (4, 0, 0),
         };
+        let points =
+            if weight == TermWeight::ShortPrefix { points.min(outside_points) } else { points };
         // A whole part number names the part as its title does.
         let rank = match kind {
             MatchKind::Code | MatchKind::RespelledCode | MatchKind::PaddedCode => 0,
@@ -235,13 +280,13 @@ impl RuleSet {
             + inexactness * self.get_unit(TextRule::InexactWords)
     }
 
-    pub fn get_missing_cost(&self, is_last_term: bool) -> Cost {
-        MISSING_POINTS[usize::from(is_last_term)] * self.get_unit(TextRule::Points)
+    pub fn get_missing_cost(&self, weight: TermWeight) -> Cost {
+        MISSING_POINTS[weight as usize] * self.get_unit(TextRule::Points)
             + self.get_unit(TextRule::MissingWords)
     }
 
-    pub fn get_category_cost(&self, is_last_term: bool) -> Cost {
-        OUTSIDE_CATEGORY_POINTS[usize::from(is_last_term)] * self.get_unit(TextRule::Points)
+    pub fn get_category_cost(&self, weight: TermWeight) -> Cost {
+        OUTSIDE_CATEGORY_POINTS[weight as usize] * self.get_unit(TextRule::Points)
     }
 
     /// The cost of two neighboring terms that do not stand side by side.

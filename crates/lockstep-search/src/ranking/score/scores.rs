@@ -9,7 +9,7 @@ use serde_json::{Map, Value, json};
 
 use super::rules::{
     Cost, MISSING_POINTS, NO_TITLE, OUTSIDE_CATEGORY_POINTS, OUTSIDE_TITLE_POINTS, Rule, RuleSet,
-    TextRule,
+    TermWeight, TextRule, WORD_READING_POINTS,
 };
 use crate::query::{Query, TermMask, iterate_terms};
 use crate::ranking::{RankedHit, is_displayed};
@@ -63,13 +63,15 @@ pub(crate) struct ScoreModel<'a> {
 
 impl ScoreModel<'_> {
     /// What a hit loses if each term loses `points`, and is outside its categories.
-    fn sum_points(&self, points: [u64; 2]) -> u64 {
-        let sum = |terms: TermMask, points: [u64; 2]| -> u64 {
+    fn sum_points(&self, points: [u64; 3]) -> u64 {
+        let sum = |terms: TermMask, points: [u64; 3]| -> u64 {
             iterate_terms(terms)
-                .map(|term| points[usize::from(term + 1 == self.query.term_count)])
+                .map(|term| points[TermWeight::from_query(&self.query, term) as usize])
                 .sum()
         };
-        sum(self.query.get_all_terms(), points) + sum(self.category_terms, OUTSIDE_CATEGORY_POINTS)
+        sum(self.query.get_all_terms(), points)
+            + sum(self.category_terms, OUTSIDE_CATEGORY_POINTS)
+            + u64::from(self.query.has_word_reading) * WORD_READING_POINTS
     }
 
     fn get_rank(&self, cost: Cost, rule: TextRule) -> Rank {
