@@ -23,5 +23,4 @@ All five are regressions of that change.
 **Cost.** One more cached probe for each number outside the stored bounds, and for each alternative. There is no new kind of probe and no higher maximum of rounds.
 It was not timed. An ignored trim no longer ranks the parts that mention it first.
 
-**Still open**, with a test that is expected to fail: without the make, `2015 golf gti` names only the Golf. No probe of 0.4.0 returns the make of a model,
-so these words cannot be told from `2012 civic ex`.
+Without the make, `2015 golf gti` needed [a further fix](second-model-without-make.md).

@@ -32,9 +32,9 @@ a reading the search requires every word, so a vehicle without parts still shows
 if its first reading fails. On 20,000 parts in the dev profile, three alternating runs of 600 queries on a loaded machine took 550-824 µs of CPU time
 for each query before and 600-764 µs after, so the difference is below the noise. An index without `queryFields` runs no changed code.
 
-**Still open**, each with a test that is expected to fail:
+An unfinished year or model needed [a further fix](unfinished-vehicle.md).
 
-- An unfinished year after the model (`honda civic 201`) is a required number of the text.
-- A typed start that is itself an existing vehicle names that one (`2015 ford transit c` on the way to a Transit Connect).
+**Still open**, with a test that is expected to fail:
+
 - An element with its own `year` and no bounds matches every year. `Expression::Range` needs a third path, which 0.4.0 shards cannot decode, so the
   fix needs a new variant from cluster version 5 on, and that path in `RangeBounds` for facets.

@@ -82,6 +82,11 @@ impl Version {
         self.indexes.iterate_merging().next().is_some()
     }
 
+    /// The cluster version of the last batch, which every member supports.
+    pub fn get_engine_version(&self) -> u32 {
+        self.engine_version
+    }
+
     /// The rules under which a task is prepared.
     pub(crate) fn predict_task_rules(&self) -> TaskRules {
         TaskRules::predict_next(self.position.map(|_| self.engine_version))

@@ -5,7 +5,8 @@
 //!    element.
 //! 3. A *reading* is two or more mentions with one value for each field. The first that some element
 //!    satisfies becomes the condition, with its alternatives, unless the whole query is a part number.
-//! 4. If the mentions contradict every element, the query stays text and requires all its words.
+//! 4. A *completion* is a vehicle that the end of the query may still become. It widens the condition.
+//! 5. If the mentions contradict every element, the query stays text and requires all its words.
 //!
 //! Each step asks its [`Probe`]s at once, because on a partitioned index that takes a round.
 
@@ -17,6 +18,7 @@ use lockstep_index::filter::{format_name, format_value};
 use lockstep_index::{ElementAttribute, IndexView, Settings};
 use lockstep_types::ApiError;
 
+use super::completions::{Completion, list_completions};
 use super::readings::{MAX_MENTION_COUNT, Mention, Reading, list_readings, names_two_fields};
 use super::words::{Word, WordSpan, list_spans, list_words, remove_words, split_words};
 use super::{Finding, Probe};
@@ -68,13 +70,20 @@ pub(crate) fn interpret_query(
         }
         mentions.retain(|it| it.is_value() || !it.is_common);
         let readings = list_readings(&mentions, words.len());
-        let selected = reader.select_readings(&words, &readings, run_probes)?;
+        let (selected, completions) = reader.select_readings(&words, &readings, run_probes)?;
         if let Some(first) = selected.first() {
             first.iterate_words().for_each(|word| is_taken[word] = true);
             requires_all_words |= first.unfinished.is_some();
             let mut conditions =
-                selected.iter().map(|it| format_conjunction(&it.mentions)).unique();
-            filters.push(reader.format_element(&conditions.join(" OR ")));
+                Vec::from_iter(selected.iter().map(|it| format_conjunction(&it.mentions)));
+            conditions.extend(reader.list_other_models(&words, &selected, run_probes)?);
+            for completion in completions {
+                match completion {
+                    Completion::Value(condition) => conditions.push(condition),
+                    Completion::Year(_) => is_taken[words.len() - 1] = true,
+                }
+            }
+            filters.push(reader.format_element(&conditions.iter().unique().join(" OR ")));
         } else if names_two_fields(mentions.iter().filter(|it| !it.is_optional())) {
             requires_all_words = true;
         }
@@ -87,7 +96,7 @@ pub(crate) fn interpret_query(
 }
 
 /// Joins the conditions of `mentions` in the order of their fields.
-fn format_conjunction(mentions: &[&Mention]) -> String {
+pub(super) fn format_conjunction(mentions: &[&Mention]) -> String {
     let sorted = mentions.iter().sorted_by(|a, b| a.conditions.keys().cmp(b.conditions.keys()));
     sorted.map(|mention| mention.format_condition()).unique().join(" AND ")
 }
@@ -118,6 +127,16 @@ impl ArrayReader<'_> {
         format!("{}.{{{condition}}}", format_name(self.array))
     }
 
+    /// Iterates over the usable ranges, each with its index among the fields, its name and its bounds.
+    fn iterate_ranges(&self) -> impl Iterator<Item = (usize, &String, &[String; 2])> {
+        let ElementAttribute { query_fields, ranges } = self.declaration;
+        let ranges = (query_fields.len()..).zip(ranges).map(|(field, it)| (field, it.0, it.1));
+        ranges.filter(|(_, name, bounds)| {
+            !self.request.restrictions.excluded.contains(&self.format_path(name))
+                && bounds.iter().all(|bound| self.is_usable(bound))
+        })
+    }
+
     /// Whether the request's own filter could compare the field `name`.
     fn is_usable(&self, name: &str) -> bool {
         let path = self.format_path(name);
@@ -132,7 +151,7 @@ impl ArrayReader<'_> {
         is_taken: &[bool],
         run_probes: RunProbes,
     ) -> Result<Vec<Mention>, ApiError> {
-        let ElementAttribute { query_fields, ranges } = self.declaration;
+        let query_fields = &self.declaration.query_fields;
         let mut spans = list_spans(words);
         spans.retain(|span| !is_taken[span.words.clone()].contains(&true));
         let keys = Vec::from_iter(spans.iter().map(|span| span.key.clone()));
@@ -148,13 +167,9 @@ impl ArrayReader<'_> {
             let integer =
                 (span.len() == 1).then(|| words[span.start].parse_integer(&self.request.query));
             let Some(integer) = integer.flatten() else { continue };
-            for ((name, bounds), field) in ranges.iter().zip(query_fields.len()..) {
-                let is_excluded =
-                    self.request.restrictions.excluded.contains(&self.format_path(name));
-                if !is_excluded && bounds.iter().all(|bound| self.is_usable(bound)) {
-                    probes.extend(self.create_bound_probes(bounds, integer));
-                    numbers.push((number, field, name, bounds, integer));
-                }
+            for (field, name, bounds) in self.iterate_ranges() {
+                probes.extend(self.create_bound_probes(bounds, integer));
+                numbers.push((number, field, name, bounds, integer));
             }
         }
         let findings = run_probes(probes)?;
@@ -248,21 +263,30 @@ impl ArrayReader<'_> {
         Ok(findings.last().is_some_and(Finding::exists))
     }
 
-    /// Returns the first of `readings` that some element satisfies, and its satisfied alternatives.
-    /// That is usually the very first, so all but its alternatives wait for a second round.
+    /// Returns the first of `readings` that some element satisfies, its satisfied alternatives, and their
+    /// satisfied completions. That is usually the very first, so all but its alternatives wait for a second round.
     fn select_readings<'r, 'm>(
         &self,
         words: &[Word],
         readings: &'r [Reading<'m>],
         run_probes: RunProbes,
-    ) -> Result<Vec<&'r Reading<'m>>, ApiError> {
+    ) -> Result<(Vec<&'r Reading<'m>>, Vec<Completion>), ApiError> {
         let batches: (Vec<_>, _) =
             (0..readings.len()).partition(|&index| readings[index].is_alternative(&readings[0]));
-        let mut results = vec![None; readings.len()];
+        let (mut results, mut completions) = (vec![None; readings.len()], Vec::new());
+        let ranges = Vec::from_iter(self.iterate_ranges().map(|(_, name, _)| name.as_str()));
+        let names = (&self.declaration.query_fields[..], &ranges[..]);
         for batch in <[_; 2]>::from(batches).into_iter().filter(|batch| !batch.is_empty()) {
             let conditions =
                 Vec::from_iter(batch.iter().map(|&it| self.list_conditions(words, &readings[it])));
-            let probes = conditions.iter().flatten().map(|condition| Probe::Match {
+            let candidates = batch.iter().flat_map(|&index| {
+                list_completions((&self.request.query, words), &readings[index], names)
+                    .map(move |it| (index, it))
+            });
+            let candidates = Vec::from_iter(candidates);
+            let all_conditions =
+                conditions.iter().flatten().chain(candidates.iter().map(|it| it.1.get_condition()));
+            let probes = all_conditions.map(|condition| Probe::Match {
                 path: self.array.into(),
                 filter: self.format_element(condition),
             });
@@ -272,6 +296,8 @@ impl ArrayReader<'_> {
                 let answers = Vec::from_iter(answers.by_ref().take(conditions.len()));
                 results[index] = Some(matches!(answers[..], [true, ..] | [_, true, false]));
             }
+            completions
+                .extend(candidates.into_iter().zip(answers).filter(|it| it.1).map(|it| it.0));
             if results.iter().find(|result| **result != Some(false)) != Some(&None) {
                 break;
             }
@@ -279,18 +305,69 @@ impl ArrayReader<'_> {
         let satisfied = readings.iter().zip(results).filter(|it| it.1 == Some(true));
         let mut selected = Vec::from_iter(satisfied.map(|it| it.0));
         let Some(&first) = selected.first().filter(|it| it.mentions.len() > 1) else {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         };
-        // `2015 mercedes c e` may end inside `engine`.
         let is_ignored_prefix = |mention: &&Mention| {
-            let rest = &self.request.query[words[mention.words.start].bytes.start..];
-            rest.len() <= MAX_PREFIX_LENGTH
-                && rest.chars().all(char::is_alphabetic)
+            self.is_short_prefix(words, mention)
                 && first.ignored.iter().any(|it| it.words == mention.words)
         };
         selected
             .retain(|it| it.is_alternative(first) && !it.mentions.iter().any(is_ignored_prefix));
-        Ok(selected)
+        completions.retain(|it| selected.iter().any(|&other| std::ptr::eq(other, &readings[it.0])));
+        Ok((selected, completions.into_iter().map(|it| it.1).collect()))
+    }
+
+    /// Whether `mention` may only start a word, as the `e` of `2015 mercedes c e` starts `engine`.
+    fn is_short_prefix(&self, words: &[Word], mention: &Mention) -> bool {
+        let rest = &self.request.query[words[mention.words.start].bytes.start..];
+        rest.len() <= MAX_PREFIX_LENGTH && rest.chars().all(char::is_alphabetic)
+    }
+
+    /// If the `selected` readings name a model and no make, lists the conditions for the ignored models
+    /// of the same make, as the GTI of `2015 golf gti` is.
+    fn list_other_models(
+        &self,
+        words: &[Word],
+        selected: &[&Reading],
+        run_probes: RunProbes,
+    ) -> Result<Vec<String>, ApiError> {
+        let (first, name) = (selected[0], self.declaration.query_fields.first());
+        let model = first.mentions.iter().filter(|it| it.is_value()).exactly_one().ok();
+        let model = model.filter(|it| !it.has_first_field());
+        let Some((model, name)) = model.zip(name.filter(|it| self.is_usable(it))) else {
+            return Ok(Vec::new());
+        };
+        let is_other_model =
+            |it: &&&Mention| it.has_same_fields(model) && !self.is_short_prefix(words, it);
+        let others = Vec::from_iter(first.ignored.iter().filter(is_other_model));
+        if others.is_empty() {
+            return Ok(Vec::new());
+        }
+        let probes = [model]
+            .iter()
+            .chain(&others)
+            .map(|it| Probe::ElementValues {
+                array: self.array.into(),
+                name: name.clone(),
+                condition: it.format_condition(),
+            })
+            .collect();
+        let (findings, mut conditions) = (run_probes(probes)?, Vec::new());
+        for (other, finding) in others.into_iter().zip(&findings[1..]) {
+            let makes = finding.spellings.intersection(&findings[0].spellings).map(|it| &it.1);
+            for (make, reading) in
+                makes.unique_by(|it| normalize_facet_text(it)).cartesian_product(selected)
+            {
+                let numbers = reading.mentions.iter().filter(|it| !it.is_value());
+                let rest = format_conjunction(&Vec::from_iter(numbers.chain([other]).copied()));
+                conditions.push(format!(
+                    "{} = {} AND {rest}",
+                    format_name(name),
+                    format_value(make)
+                ));
+            }
+        }
+        Ok(conditions)
     }
 
     /// Lists one or three conditions. `reading` holds if an element satisfies the first, or if one

@@ -4,6 +4,7 @@
 //! from its text, and [`ElementRules`] joins all conditions on an array. The result is an ordinary
 //! request with element conditions, which is also what a shard receives.
 
+mod completions;
 mod interpretation;
 mod probes;
 pub(crate) mod range_facets;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use croaring::Bitmap;
 use lockstep_index::analysis::{AttributeRole, Namespace, Phrase, TokenList};
 use lockstep_index::columns::{CountCache, Vocabulary};
-use lockstep_index::filter::{Filter, WorkScale};
+use lockstep_index::filter::{Filter, WorkScale, format_name, format_value};
 use lockstep_index::text::{is_union_field, radix_sort_by_key};
 use lockstep_index::{IndexView, SegmentView, get_top_level_name};
 use lockstep_types::{ApiError, WorkContext};
@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::{ERROR_CODE, create_rules};
 use crate::query::{Pattern, QueryOptions, QueryText};
 use crate::request::Restrictions;
+
+/// The charge for testing whether an element has one value.
+const VALUE_TEST_UNITS: u64 = 2000;
 
 /// A `filter` is a condition on the array at `path`, or on the array that holds `path`.
 #[derive(Clone, Hash, Serialize, Deserialize)]
@@ -30,6 +33,15 @@ pub(crate) enum Probe {
     Titles { path: String, filter: String, spellings: Vec<String> },
     /// Whether a document has `query` as a complete part number.
     PartNumber { query: String },
+    /// The spellings of the field `name` in the elements of `array` that satisfy `condition`.
+    ElementValues { array: String, name: String, condition: String },
+}
+
+impl Probe {
+    /// The cluster version from which every shard can decode it.
+    pub fn get_min_cluster_version(&self) -> u32 {
+        if matches!(self, Self::ElementValues { .. }) { 5 } else { 0 }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -108,6 +120,26 @@ impl Prober<'_> {
                     self.count_titles(probe, (path, spellings), || parse_filter(filter));
             }
             Probe::PartNumber { query } => finding.counts[0] = self.has_part_number(query)?.into(),
+            Probe::ElementValues { array, name, condition } => {
+                let (path, segments) = (format!("{array}.{name}"), self.index.segments().iter());
+                let vocabularies = Vec::from_iter(segments.map(|it| Vocabulary::new(it, &path)));
+                for spelling in BTreeSet::from_iter(
+                    vocabularies.iter().flat_map(Vocabulary::iterate_all_spellings),
+                ) {
+                    self.work.charge_units(VALUE_TEST_UNITS)?;
+                    let create_filter = || {
+                        let (array, name, value) =
+                            (format_name(array), format_name(name), format_value(&spelling));
+                        Filter::parse(
+                            &format!("{array}.{{{condition} AND {name} = {value}}}"),
+                            ERROR_CODE,
+                        )
+                    };
+                    if self.has_match(array, (probe, &spelling), create_filter) {
+                        finding.spellings.insert((0, spelling.into_owned()));
+                    }
+                }
+            }
         }
         Ok(finding)
     }

@@ -42,7 +42,7 @@ impl Mention {
         self.is_common || self.proximity_condition.is_some()
     }
 
-    fn has_first_field(&self) -> bool {
+    pub fn has_first_field(&self) -> bool {
         self.conditions.contains_key(&0) && self.is_value()
     }
 
@@ -50,7 +50,7 @@ impl Mention {
         self.conditions.keys().eq([&field])
     }
 
-    fn has_same_fields(&self, other: &Self) -> bool {
+    pub fn has_same_fields(&self, other: &Self) -> bool {
         self.conditions.keys().eq(other.conditions.keys())
     }
 

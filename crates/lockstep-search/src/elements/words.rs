@@ -19,7 +19,7 @@ pub(super) struct Word {
     /// See [`push_value_key`].
     key: String,
     /// Quoted or negated.
-    is_literal: bool,
+    pub is_literal: bool,
 }
 
 /// Consecutive words.

@@ -241,10 +241,28 @@ fn a_second_value_of_a_field_is_an_alternative_or_ignored() {
 }
 
 #[test]
-#[should_panic(expected = "2015 golf gti water pump")]
 fn two_models_of_one_make_are_alternatives_without_the_make() {
-    let fits = ["Golf", "GTI"].map(|model| create_fit("Volkswagen", model, [2010, 2020]));
-    check_hits(&create_pumps(&fits), &[("2015 golf gti water pump", &[0, 1])]);
+    let vehicles =
+        [("Volkswagen", "Golf"), ("Volkswagen", "GTI"), ("Peugeot", "GTI"), ("Kia", "Rio")];
+    let engine = create_pumps(&vehicles.map(|(make, model)| create_fit(make, model, [2010, 2020])));
+    check_hits(
+        &engine,
+        &[("2015 golf gti water pump", &[0, 1]), ("2015 golf rio water pump", &[0])],
+    );
+}
+
+#[test]
+fn only_the_end_of_a_query_may_become_another_vehicle() {
+    let fits = ["Transit", "Transit Connect"].map(|model| create_fit("Ford", model, [2012, 2022]));
+    let cases: [(&str, &[u64]); 6] = [
+        ("2015 ford transit", &[0]),
+        ("2015 ford transit water pump", &[0]),
+        ("2015 ford transit c water pump", &[0]),
+        ("ford transit 19", &[]),
+        ("ford transit 200", &[]),
+        ("ford transit 201 ", &[]),
+    ];
+    check_hits(&create_pumps(&fits), &cases);
 }
 
 #[test]

@@ -289,9 +289,38 @@ pub fn interpret_words(
     let alternatives = (readings.iter())
         .filter(|it| list_fixed_positions(it) == list_fixed_positions(first))
         .map(|reading| Condition::And(reading.iter().map(|it| it.condition.clone()).collect()));
+    let mut alternatives = Vec::from_iter(alternatives);
+    // Without a make, the other models of the first one's make match too.
+    let model = first
+        .iter()
+        .find(|it| it.name == "model")
+        .filter(|_| first.iter().all(|it| it.name != "make"));
+    let list_makes = |model: &Mention| {
+        BTreeSet::from_iter(
+            elements().filter(|it| model.matches_element(it)).filter_map(|it| it["make"].as_str()),
+        )
+    };
+    for (model, other) in
+        model.into_iter().cartesian_product(required().filter(|it| it.name == "model"))
+    {
+        let years =
+            readings.iter().filter(|it| list_fixed_positions(it) == list_fixed_positions(first));
+        let years =
+            years.flatten().filter(|it| it.name == "year" && other.position != model.position);
+        for (make, year) in
+            (&list_makes(model) & &list_makes(other)).into_iter().cartesian_product(years)
+        {
+            let make = Condition::Equals("make", make.to_owned());
+            alternatives.push(Condition::And(vec![
+                make,
+                other.condition.clone(),
+                year.condition.clone(),
+            ]));
+        }
+    }
     let is_text = |at: usize| first.iter().copied().chain(required()).all(|it| it.position != at);
     let text = words.iter().enumerate().filter(|(at, _)| is_text(*at));
-    (vec![Condition::Or(alternatives.collect())], text.map(|(_, word)| word.clone()).collect())
+    (vec![Condition::Or(alternatives)], text.map(|(_, word)| word.clone()).collect())
 }
 
 struct Mention {

@@ -95,6 +95,25 @@ fn the_part_never_disappears_while_its_vehicle_is_typed() {
 }
 
 #[test]
+fn the_part_never_disappears_while_a_year_follows_its_model() {
+    let random = &mut Random::from_key(&[3]);
+    let parts = Vec::from_iter((0..PART_COUNT).map(|id| generate_part(random, id)));
+    let engine = TestEngine::with_index(create_settings(), parts.clone().into());
+    for part in &parts {
+        let (fit, name) = (&part["fits"][0], part["name"].as_str().unwrap());
+        let head = format!("{} {}", random.choose_item(&["", name]), format_vehicle(fit));
+        let query = format!("{head} {}", fit["yearFrom"]);
+        for typed in (head.len()..=query.len()).map(|length| &query[..length]) {
+            let ids = engine.search_ids(json!({"q": typed, "limit": PART_COUNT}));
+            assert!(
+                ids.contains(&part["id"].as_u64().unwrap()),
+                "disappeared: {typed:?} of {query:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn some_element_satisfies_every_applied_filter() {
     let random = &mut Random::from_key(&[7]);
     let parts = (0..PART_COUNT).map(|id| generate_part(random, id)).collect();
@@ -125,15 +144,17 @@ fn check_typed_query(query: &str, fits: [Value; 2]) {
 }
 
 #[test]
-#[should_panic(expected = "the part disappeared")]
 fn the_part_stays_while_a_year_is_unfinished() {
     let fits = ["Civic", "Accord"].map(|model| create_fit("Honda", model, [2008, 2022]));
-    check_typed_query("honda civic 201", fits);
+    for query in ["honda civic 2", "honda civic 20", "honda civic 201", "pump honda civic 201"] {
+        check_typed_query(query, fits.clone());
+    }
 }
 
 #[test]
-#[should_panic(expected = "the part disappeared")]
 fn the_part_stays_while_its_model_starts_with_another_of_its_make() {
     let fits = ["Transit Connect", "Transit"].map(|model| create_fit("Ford", model, [2012, 2022]));
-    check_typed_query("2015 ford transit c", fits);
+    for query in ["2015 ford transit c", "2015 transit conn", "pump ford transit co"] {
+        check_typed_query(query, fits.clone());
+    }
 }

@@ -54,6 +54,13 @@ impl<'a> Vocabulary<'a> {
         Self(FieldView::open_stored(segment, path).iterate_runs().map(open_run).collect())
     }
 
+    /// Iterates over the spellings of all values. They may repeat.
+    pub fn iterate_all_spellings(&self) -> impl Iterator<Item = Cow<'a, str>> {
+        let values = (self.0.iter())
+            .flat_map(|(column, table)| table.iter().map(move |entry| column.get_value(entry.1)));
+        values.filter(|it| !it.is_further_spelling()).map(|it| it.get_spelling())
+    }
+
     /// Iterates over the spellings of the values that have `key`. They may repeat.
     pub fn iterate_spellings(&self, key: &str) -> impl Iterator<Item = Cow<'a, str>> {
         let hash = XxHash3_64::oneshot(key.as_bytes());

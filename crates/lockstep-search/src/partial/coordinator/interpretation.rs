@@ -11,10 +11,14 @@ use crate::query_set::QuerySet;
 pub(super) fn interpret_queries(
     exchange: &Exchange,
     queries: &QuerySet<'_>,
+    cluster_version: u32,
 ) -> Result<Option<Calls>, ApiError> {
     let mut inquiry = Inquiry::new(exchange, std::iter::empty());
     queries.interpret_all(|query, probes| {
         let mut findings = Vec::from_iter(probes.iter().map(|_| Finding::default()));
+        if probes.iter().any(|probe| probe.get_min_cluster_version() > cluster_version) {
+            return Ok(findings);
+        }
         let (index_uid, restrictions) =
             (query.index_uid, query.request.restrictions.clone().into());
         let question = Question::Probes { index_uid, restrictions, probes };

@@ -79,7 +79,9 @@ pub fn merge_partial_searches(
             search.exchange.add_replies(replies)?;
             let output_length = output.len();
             let queries = open_queries(version, request);
-            if let Some(calls) = interpret_queries(&search.exchange, &queries)? {
+            if let Some(calls) =
+                interpret_queries(&search.exchange, &queries, version.get_engine_version())?
+            {
                 return Ok(create_step(search.exchange.begin_round(calls)));
             }
             let inquiry = Inquiry::new(&search.exchange, queries.iterate_queries());
