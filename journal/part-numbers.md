@@ -88,7 +88,8 @@ short numbers would, and is one more exception to the three rules. It was not bu
 
 ## A complete number keeps the other matches
 
-**Rule.** The documents with all words of a complete number follow its matches. So a new part removes no hit that had every word without a typo.
+**Rule.** The documents with all words of a complete number follow its matches. So a new part removes no hit that had every word without a typo,
+unless the words are the scattered pieces of that number.
 
 | Option | Result |
 | --- | --- |
@@ -112,6 +113,8 @@ of a loaded machine. Pages without text, which did not change, gave 1.01-1.05. E
 
 - The groups of a number were expected to be rare words. Under default settings they are vehicle ids and stock levels, and `0 145 677 812` got hits of other parts.
   The third version is therefore a rule about answers too. A shorter number, or another spelling, still pays the 15-50 µs of the second.
+- Any document with all words was expected to be harmless after the part. On PCPartPicker's lists, the complete `7K3000` then also returned a `7K4000` of 3000 GB,
+  and `A320M-A` every A320M of Asus. So the pair of two joined pieces now proves the second, unless both are numbers as in `25-40-7`.
 - One or two last characters were expected to start a part number rarely. `KLT.0` did in every search, and listed a tenth of all numbers in up to 5 ms.
   That list is still read if over one document in 2,048 has the other words and fewer than 20 have all.
 

@@ -14,7 +14,7 @@ use super::codes::{add_code_spans, add_quoted_part_number};
 use super::unfinished::add_unfinished_tokens;
 use super::{
     Alternative, Coverage, MIN_SPLIT_PART_BYTES, MatchKind, Pattern, Query, QueryText, Scope, Term,
-    TermKind, TypoCandidate, WordBudget,
+    TermKind, TermMask, TypoCandidate, WordBudget,
 };
 
 const MAX_JOINED_TERM_COUNT: usize = 3;
@@ -33,6 +33,8 @@ struct Builder<'a> {
     budget: WordBudget,
     /// See [`QueryText::build_word_query`].
     is_part_number: bool,
+    /// The terms that match only directly after the previous one, as the pieces of `7K3000` do.
+    joined_terms: TermMask,
 }
 
 pub(super) fn build_query(text: &QueryText<'_>, is_part_number: bool) -> Query {
@@ -43,7 +45,7 @@ pub(super) fn build_query(text: &QueryText<'_>, is_part_number: bool) -> Query {
         ends_with_short_prefix: matches!(&text.terms[..], [_, .., last] if is_short_prefix(text, last)),
         ..Query::default()
     };
-    let mut builder = Builder { text, query, budget: text.budget, is_part_number };
+    let mut builder = Builder { text, query, budget: text.budget, is_part_number, joined_terms: 0 };
     for (index, term) in text.terms.iter().enumerate() {
         let coverage = Coverage::from_span(index, index);
         match term.kind {
@@ -71,7 +73,14 @@ pub(super) fn build_query(text: &QueryText<'_>, is_part_number: bool) -> Query {
     builder.add_title();
     add_code_spans(text, is_part_number, &mut builder.query);
     if is_part_number {
-        builder.query.alternatives.retain(|alternative| alternative.kind != OneTypo);
+        let is_scattered = |Alternative { pattern, coverage, .. }: &Alternative| {
+            matches!(
+                pattern,
+                Pattern::Term { namespace: Namespace::Words | Namespace::Variants, .. }
+            ) && coverage.terms.is_power_of_two()
+                && coverage.terms & builder.joined_terms != 0
+        };
+        builder.query.alternatives.retain(|it| it.kind != OneTypo && !is_scattered(it));
         builder.query.typo_candidates.clear();
     }
     builder.query.alternatives.sort_by_key(|alternative| alternative.coverage.neighbors != 0);
@@ -270,6 +279,18 @@ impl Builder<'_> {
         // A key that has all digits of the number also proves a match of that term.
         if is_prefix && right.is_numeric() && right.gap == Gap::None && key.ends_with(second.text) {
             (coverage.terms, kind) = (2 << index, AttachedNumberPrefix);
+        }
+        // Two numbers may be a size with other separators, and a key lacks a decimal's last zeros.
+        let are_numbers = left.kind == TermKind::Number && right.kind == TermKind::Number;
+        let is_joined = right.gap < Gap::Space && right.first_token == left.last_token + 1;
+        if self.is_part_number
+            && is_joined
+            && !are_numbers
+            && right.kind != TermKind::Code
+            && !second.is_respelled()
+        {
+            coverage.terms = 2 << index;
+            self.joined_terms |= coverage.terms;
         }
         self.query.add_term(coverage, (kind, Scope::All), Namespace::Pairs, key, is_prefix);
         let next_token = self.text.terms[index + 1].first_token;

@@ -47,6 +47,23 @@ fn documents_with_the_words_of_a_complete_number_follow_its_parts() {
 }
 
 #[test]
+fn the_joined_pieces_of_a_complete_number_match_only_in_sequence() {
+    let documents = json!([
+        {"id": 901, "name": "Drive 7K3000", "sku": "7K3000"},
+        {"id": 902, "name": "Drive 7K4000", "capacity": 3000},
+        {"id": 903, "name": "Board A320M-A", "sku": "A320M-A"},
+        {"id": 904, "name": "Board A320M-K", "brand": "Asus"},
+        {"id": 905, "name": "Clip", "sku": "M8X3"},
+        {"id": 906, "name": "Bolt M8x30"},
+        {"id": 907, "name": "Clip", "sku": "25407"},
+        {"id": 908, "name": "Seal 25x40x7"},
+    ]);
+    let cases: [(&str, &[u64]); 4] =
+        [("7K3000", &[901]), ("A320M-A", &[903]), ("M8x3", &[905, 906]), ("25-40-7", &[907, 908])];
+    assert_hits(documents, &cases);
+}
+
+#[test]
 fn a_long_number_in_its_own_spelling_matches_no_scattered_groups() {
     let documents = json!([
         {"id": 901, "name": "Pad", "sku": "0 986 494 524"},
@@ -75,7 +92,7 @@ fn a_part_with_the_query_as_its_number_removes_no_hit_with_all_words() {
     let documents = (1_000_000..1_000_150)
         .map(|id| json!({"id": id, "name": generate_text(5), "note": generate_text(3)}));
     let documents = documents.collect_vec();
-    let queries = (0..200).map(|_| generate_text(3)).unique().collect_vec();
+    let queries = (0..200).map(|_| generate_text(3).replace('-', " ")).unique().collect_vec();
     let parts =
         (1_100_000..).zip(&queries).map(|(id, sku)| json!({"id": id, "name": "Clip", "sku": sku}));
     let settings =
