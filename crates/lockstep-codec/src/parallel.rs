@@ -2,6 +2,7 @@
 //!
 //! The work belongs to the [`Job`] of the calling thread, if it has one.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Mutex;
 
@@ -11,6 +12,32 @@ use rayon::prelude::*;
 
 /// Sorting this many items takes about a millisecond.
 const MAX_SEQUENTIAL_SORT_LENGTH: usize = 1 << 15;
+
+thread_local! {
+    static IS_SEQUENTIAL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Until it is dropped, its thread does all work of this module by itself. A thread that holds
+/// a lock needs it: a thread that has taken a part of its work may next wait for that lock.
+pub struct SequentialGuard {
+    was_sequential: bool,
+}
+
+impl SequentialGuard {
+    pub fn for_current_thread() -> Self {
+        Self { was_sequential: IS_SEQUENTIAL.replace(true) }
+    }
+}
+
+impl Drop for SequentialGuard {
+    fn drop(&mut self) {
+        IS_SEQUENTIAL.set(self.was_sequential);
+    }
+}
+
+fn is_sequential() -> bool {
+    IS_SEQUENTIAL.get() || rayon::current_thread_index().is_none()
+}
 
 /// Splits `range` into consecutive ranges of at most `chunk_length` values.
 pub fn split_range(range: Range<u32>, chunk_length: u32) -> Vec<Range<u32>> {
@@ -36,7 +63,7 @@ pub fn map_in_parallel<Item: Send, Output: Send, Error: Send>(
         yield_core();
         map(item)
     };
-    if items.len() < 2 || rayon::current_thread_index().is_none() {
+    if items.len() < 2 || is_sequential() {
         return items.into_iter().map(map).collect();
     }
     let (job, thread_count) = (Job::get_current(), rayon::current_num_threads().min(items.len()));
@@ -62,7 +89,7 @@ pub fn run_both<A: Send, B: Send>(
     first: impl FnOnce() -> A + Send,
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if rayon::current_thread_index().is_none() {
+    if is_sequential() {
         return (first(), second());
     }
     let job = Job::get_current();

@@ -14,6 +14,7 @@ pub mod filter;
 mod layers;
 pub mod limits;
 mod local_shards;
+mod lock_order;
 mod merge;
 mod migration;
 mod ordinal_map;

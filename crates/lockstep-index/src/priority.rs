@@ -9,22 +9,43 @@ use std::time::Duration;
 use std::{io, thread};
 
 use lockstep_cores::{CoreScheduler, Job, JobClass};
-use lockstep_runtime::system::lower_thread_priority;
+use lockstep_runtime::system::{has_low_priority, lower_thread_priority};
 use parking_lot::Mutex;
 use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
+
+use crate::lock_order::LockRank;
+
+/// A thread pool that is waited for at `rank`, which its threads hold.
+pub(crate) struct RankedPool {
+    rank: LockRank,
+    pool: ThreadPool,
+}
+
+impl RankedPool {
+    /// Runs `work` on the pool, and waits for it.
+    #[track_caller]
+    pub fn install<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.rank.assert_wait_is_allowed();
+        self.pool.install(work)
+    }
+}
 
 /// A `thread_count` of 0 means one thread for each core.
 fn build_pool(
     name: &'static str,
     thread_count: usize,
     is_nice: bool,
+    rank: LockRank,
     clocks: CpuClocks,
-) -> io::Result<ThreadPool> {
+) -> io::Result<RankedPool> {
+    // New threads inherit the priority. Those of a job lock the core scheduler, as requests do.
+    debug_assert!(!has_low_priority(), "a thread of low priority creates the pool `{name}`");
     let spawn_worker = |worker: ThreadBuilder| {
         let run_worker = move || {
             if is_nice {
                 lower_thread_priority();
             }
+            let _rank = rank.inherit_guard();
             worker.run();
         };
         thread::Builder::new().name(name.to_owned()).spawn(run_worker).map(drop)
@@ -35,23 +56,29 @@ fn build_pool(
         .start_handler(move |_| clocks.add_current_thread())
         .spawn_handler(spawn_worker)
         .build()
+        .map(|pool| RankedPool { rank, pool })
         .map_err(io::Error::other)
 }
 
 pub(crate) fn create_foreground_pool(
     name: &'static str,
     thread_count: usize,
-) -> io::Result<ThreadPool> {
-    build_pool(name, thread_count, false, CpuClocks::default())
+) -> io::Result<RankedPool> {
+    build_pool(name, thread_count, false, LockRank::Pool, CpuClocks::default())
+}
+
+/// Creates the pool that only the holder of the publisher's `update_lock` may use.
+pub(crate) fn create_update_pool(thread_count: usize) -> io::Result<RankedPool> {
+    build_pool("index-apply", thread_count, false, LockRank::UpdatePool, CpuClocks::default())
 }
 
 /// Creates a pool for short preparations, which yield to searches, with the clocks of its threads.
 pub(crate) fn create_observed_nice_pool(
     name: &'static str,
     thread_count: usize,
-) -> io::Result<(ThreadPool, CpuClocks)> {
+) -> io::Result<(RankedPool, CpuClocks)> {
     let clocks = CpuClocks::default();
-    Ok((build_pool(name, thread_count, true, clocks.clone())?, clocks))
+    Ok((build_pool(name, thread_count, true, LockRank::Pool, clocks.clone())?, clocks))
 }
 
 /// Runs `work`, for which no client waits, on a pool of its own.
@@ -84,7 +111,7 @@ impl AwaitedJob {
         thread_count: usize,
         work: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
-        let pool = build_pool(name, thread_count, false, self.clocks.clone())?;
+        let pool = build_pool(name, thread_count, false, LockRank::Pool, self.clocks.clone())?;
         Ok(pool.install(|| self.job.run(work)))
     }
 }

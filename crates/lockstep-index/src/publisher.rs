@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use lockstep_types::BatchUid;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
+use crate::lock_order::{LockRank, RankedGuard, RankedMutex};
 use crate::{IndexView, SegmentView, Version};
 
 /// Longest wait for the searches that still read a replaced version.
@@ -42,7 +43,6 @@ struct ReplacedVersions {
     finished_batch_uid: Option<BatchUid>,
 }
 
-#[derive(Default)]
 pub(crate) struct VersionPublisher {
     /// The last staged version, or else the served one.
     version: ArcSwapOption<Version>,
@@ -50,7 +50,7 @@ pub(crate) struct VersionPublisher {
     /// Oldest first. Locked while `served_version` changes.
     staged_versions: Mutex<VecDeque<Arc<Version>>>,
     /// Held from reading the published version until its successor is published.
-    update_lock: Mutex<Reservation>,
+    update_lock: RankedMutex<Reservation>,
     reservation_changed: Condvar,
     /// Locked after `staged_versions`, and while a batch replaces `served_version`.
     replaced_versions: Mutex<ReplacedVersions>,
@@ -60,7 +60,20 @@ pub(crate) struct VersionPublisher {
 pub(crate) struct VersionUpdate<'a> {
     pub base: Arc<Version>,
     publisher: &'a VersionPublisher,
-    guard: MutexGuard<'a, Reservation>,
+    guard: RankedGuard<'a, Reservation>,
+}
+
+impl Default for VersionPublisher {
+    fn default() -> Self {
+        Self {
+            version: ArcSwapOption::default(),
+            served_version: ArcSwapOption::default(),
+            staged_versions: Mutex::default(),
+            update_lock: RankedMutex::new(LockRank::Update),
+            reservation_changed: Condvar::new(),
+            replaced_versions: Mutex::default(),
+        }
+    }
 }
 
 impl VersionPublisher {
@@ -134,7 +147,7 @@ impl VersionPublisher {
         let mut guard = self.update_lock.lock();
         while let Some(deadline) = guard.deadline.filter(|deadline| Instant::now() < *deadline) {
             guard.waiter_count += 1;
-            self.reservation_changed.wait_until(&mut guard, deadline);
+            self.reservation_changed.wait_until(&mut guard.mutex_guard, deadline);
             guard.waiter_count -= 1;
             self.reservation_changed.notify_all();
         }
@@ -146,7 +159,7 @@ impl VersionPublisher {
     pub fn begin_shard_batch(&self) -> io::Result<VersionUpdate<'_>> {
         let mut guard = self.update_lock.lock();
         (self.reservation_changed)
-            .wait_while(&mut guard, |it| it.deadline.is_none() && it.waiter_count > 0);
+            .wait_while(&mut guard.mutex_guard, |it| it.deadline.is_none() && it.waiter_count > 0);
         self.create_update(guard)
     }
 
@@ -161,7 +174,7 @@ impl VersionPublisher {
 
     fn create_update<'a>(
         &'a self,
-        guard: MutexGuard<'a, Reservation>,
+        guard: RankedGuard<'a, Reservation>,
     ) -> io::Result<VersionUpdate<'a>> {
         let base =
             self.get_version().ok_or_else(|| io::Error::other("no index version is published"))?;

@@ -269,19 +269,19 @@ impl FileStore {
         let map = (self.disk().open_file(source_path, OpenMode::Read)?)
             .map_bytes_for_random_access(page_error.clone())?;
         populate_page_tables((*map).as_ref());
-        let mut files = self.directory.files.lock();
-        if let Some(Some(file)) = files.get(&id.hash)
-            && file.is_intact()
-        {
-            return Ok((file.clone(), false));
-        }
         let (path, mut durability) = (self.get_path(id.hash), Durability::Unsynced);
-        if source_path != path {
-            // A checkpoint may name the file that this one replaces.
-            if files.contains_key(&id.hash) {
-                self.disk().open_file(source_path, OpenMode::Read)?.sync_data()?;
-                durability = Durability::Synced;
+        let mut files = loop {
+            let files = self.directory.files.lock();
+            match files.get(&id.hash) {
+                Some(Some(file)) if file.is_intact() => return Ok((file.clone(), false)),
+                // A checkpoint may name the file that this one replaces.
+                Some(_) if source_path != path && durability != Durability::Synced => drop(files),
+                _ => break files,
             }
+            self.disk().open_file(source_path, OpenMode::Read)?.sync_data()?;
+            durability = Durability::Synced;
+        };
+        if source_path != path {
             self.disk().rename_file(source_path, &path)?;
         } else if !self.directory.synced_hashes.lock().contains(&id.hash) {
             // An earlier process wrote the file, and its fsync may have failed.
@@ -410,12 +410,68 @@ impl FileStore {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{OnceLock, Weak};
+
+    use lockstep_runtime::system::SystemDisk;
+    use lockstep_runtime::{DiskFile, DiskSpace};
+
     use super::*;
+
+    /// Asserts that no file is opened, and hence none is synced, under the lock of its store.
+    #[derive(Default)]
+    struct LockCheckingDisk(OnceLock<Weak<Directory>>);
+
+    impl Disk for LockCheckingDisk {
+        fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn DiskFile>> {
+            let directory = self.0.get().and_then(Weak::upgrade);
+            assert!(directory.is_none_or(|it| !it.files.is_locked()), "the store is locked");
+            SystemDisk.open_file(path, mode)
+        }
+
+        fn create_directory(&self, path: &Path) -> io::Result<()> {
+            SystemDisk.create_directory(path)
+        }
+
+        fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+            SystemDisk.list_directory(path)
+        }
+
+        fn sync_directory(&self, path: &Path) -> io::Result<()> {
+            SystemDisk.sync_directory(path)
+        }
+
+        fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+            SystemDisk.rename_file(source, destination)
+        }
+
+        fn link_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+            SystemDisk.link_file(source, destination)
+        }
+
+        fn remove_file(&self, path: &Path) -> io::Result<()> {
+            SystemDisk.remove_file(path)
+        }
+
+        fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+            SystemDisk.get_space(path)
+        }
+    }
 
     fn write_file(store: &FileStore, byte: u8) -> Arc<StoredFile> {
         let mut writer = FileWriter::create(store, MIN_SPARE_BYTES).unwrap();
         writer.append_bytes(&vec![byte; MIN_SPARE_BYTES as usize]).unwrap();
         writer.finish().unwrap()
+    }
+
+    #[test]
+    fn the_replacement_of_a_file_is_synced_without_the_lock_of_the_store() {
+        let (directory, disk) = (tempfile::tempdir().unwrap(), Arc::<LockCheckingDisk>::default());
+        let store = FileStore::open(disk.clone(), directory.path(), Default::default()).unwrap();
+        disk.0.get_or_init(|| Arc::downgrade(&store.directory));
+        let damaged_file = write_file(&store, 1);
+        assert!(*damaged_file.durability.lock() == Durability::Unsynced);
+        store.allow_replacement(damaged_file.id);
+        assert!(*write_file(&store, 1).durability.lock() == Durability::Synced);
     }
 
     #[test]

@@ -211,7 +211,8 @@ impl Scrubber {
         if self.state.get_progress().pending_restore.is_some() {
             return Err("the replica is loading or restoring its index state".into());
         }
-        let scrub = self.context.call_engine(Priority::Background, move |engine| {
+        // The engine runs the pass as a deferrable job, whose threads need normal priority.
+        let scrub = self.context.call_engine(Priority::Foreground, move |engine| {
             if recomputes_digest {
                 engine.scrub_state()
             } else {

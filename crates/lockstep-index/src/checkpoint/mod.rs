@@ -9,13 +9,14 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use lockstep_types::{AppliedPosition, Checkpoint, IndexFile};
-use parking_lot::{Mutex, ReentrantMutex};
+use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 pub(crate) use scrub::Scrubber;
 
 use self::manifest::{
     decode_versioned, encode_manifest, encode_versioned, list_sections, open_version,
 };
 use self::rebuild::rebuild_unreadable_sections;
+use crate::lock_order::{LockRank, RankGuard};
 use crate::parallel::map_in_parallel;
 use crate::publisher::VersionPublisher;
 use crate::storage::{
@@ -83,6 +84,15 @@ impl Checkpointer {
         Self { files, downloads, publisher, commit_lock, retention }
     }
 
+    fn lock_commits(&self) -> (RankGuard, ReentrantMutexGuard<'_, ()>) {
+        (LockRank::Checkpoint.acquire_guard(), self.commit_lock.lock())
+    }
+
+    #[cfg(test)]
+    pub fn lock_retention(&self) -> impl Sized {
+        self.retention.lock()
+    }
+
     pub fn get_committed(&self) -> Option<Arc<Checkpoint>> {
         self.retention.lock().committed.clone()
     }
@@ -92,7 +102,7 @@ impl Checkpointer {
     }
 
     pub fn set_fallback(&self, checkpoint: Option<Arc<Checkpoint>>) -> io::Result<()> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         self.write_checkpoint_file(FALLBACK_FILE_NAME, checkpoint.as_deref())?;
         self.retention.lock().set_fallback(checkpoint);
         self.delete_unused_files();
@@ -146,7 +156,7 @@ impl Checkpointer {
     }
 
     pub fn create_checkpoint(&self) -> io::Result<Option<Arc<Checkpoint>>> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         self.publisher.get_version().map_or(Ok(None), |version| self.write_version(&version))
     }
 
@@ -170,6 +180,7 @@ impl Checkpointer {
     /// Commits a new checkpoint if merges have changed the files of the committed batch. Without
     /// it, an idle replica would keep the inputs of its last merges on disk.
     pub fn refresh_checkpoint(&self) -> io::Result<()> {
+        let _rank = LockRank::Checkpoint.acquire_guard();
         let Some(_guard) = self.commit_lock.try_lock() else { return Ok(()) };
         let Some((committed, version)) = self.get_committed().zip(self.publisher.get_version())
         else {
@@ -190,7 +201,7 @@ impl Checkpointer {
 
     /// Durably replaces or drops the committed checkpoint.
     pub fn commit_checkpoint(&self, checkpoint: Option<Arc<Checkpoint>>) -> io::Result<()> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         if let Some(checkpoint) = &checkpoint {
             // The directory entries of the files must be durable before the checkpoint that names them.
             self.files.disk().sync_directory(self.files.directory())?;
@@ -240,7 +251,7 @@ impl Checkpointer {
 
     /// Compares the checkpoint file with its checksum, and writes it again if it differs.
     pub fn repair_checkpoint_file(&self) -> io::Result<()> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         let Some(committed) = self.get_committed() else { return Ok(()) };
         match self.read_checkpoint_file(CHECKPOINT_FILE_NAME) {
             Ok(Some(_)) => Ok(()),
@@ -255,7 +266,7 @@ impl Checkpointer {
         &self,
         policy: &MergePolicy,
     ) -> io::Result<Option<AppliedPosition>> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         self.retention.lock().deletion = Deletion::Forbidden;
         self.load_fallback();
         let (mut stored, page_error_count) = (None, self.files.page_errors().get_count());
@@ -356,13 +367,13 @@ impl Checkpointer {
 
     /// Writes, commits and publishes a version that was not built by batches.
     pub fn install_version(&self, version: Version) -> io::Result<()> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         let checkpoint = self.write_version(&version)?.expect("the version has a position");
         self.commit_and_publish(checkpoint, version)
     }
 
     fn commit_and_publish(&self, checkpoint: Arc<Checkpoint>, version: Version) -> io::Result<()> {
-        let _guard = self.commit_lock.lock();
+        let _guard = self.lock_commits();
         self.commit_checkpoint(Some(checkpoint))?;
         self.publisher.reset_version(Some(version));
         self.delete_unused_files();

@@ -30,12 +30,16 @@ pub(super) struct BackgroundThreads {
 impl BackgroundThreads {
     pub fn start(components: &Arc<Components>, merges_in_background: bool) -> io::Result<Self> {
         let mut background = Self { components: components.clone(), threads: Vec::new() };
-        background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
+        // It waits neither for the disk nor for `update_lock`, so the heap stays bounded if they stall.
+        background.spawn_loop("index-release", COLLECTION_INTERVAL, |components| {
             components.preparer.cache.discard_expired();
             components.split_cache.discard_expired();
             let finished_batches = std::mem::take(&mut *components.finished_batches.lock());
             drop(finished_batches);
             components.publisher.release_replaced_versions(Instant::now());
+            Ok(false)
+        })?;
+        background.spawn_loop("index-collect", COLLECTION_INTERVAL, |components| {
             // Without searches, the events of this process's own writes would overflow their queue.
             components.files.check_unmodified().ok();
             let result = catch_failures(|| {

@@ -161,9 +161,7 @@ impl IndexEngine for Engine {
         checkpoint: &Checkpoint,
     ) -> Result<Vec<(IndexFile, u64)>, EngineError> {
         let checkpointer = &self.components.checkpointer;
-        catch_failures(|| {
-            self.foreground_pool.install(|| checkpointer.set_transfer_target(checkpoint))
-        })
+        catch_failures(|| self.run_on_loading_pool(|| checkpointer.set_transfer_target(checkpoint)))
     }
 
     fn append_to_download(

@@ -7,7 +7,7 @@ use lockstep_types::EngineError;
 
 use super::Engine;
 use super::preparer::Preparer;
-use crate::priority::run_deferrable_job;
+use crate::priority::{RankedPool, run_deferrable_job};
 use crate::publisher::VersionPublisher;
 use crate::storage::{CancellationCheck, FileStore, SectionWriter};
 use crate::{IndexView, SegmentView, Version};
@@ -86,10 +86,15 @@ pub(super) fn map_packed_sections(publisher: &VersionPublisher) -> io::Result<()
 
 /// Discards what searches may have derived from wrong bytes. A device can return those once, so a
 /// file that is intact now may have been read wrongly before.
-pub(super) fn discard_unverified_caches(version: Arc<Version>) {
-    iterate_segments(&version).for_each(|(_, segment)| segment.columns().verify_string_tables());
-    drop(version);
+pub(super) fn discard_unverified_caches(version: Arc<Version>) -> io::Result<()> {
+    run_deferrable_job("index-scrub", 1, move || {
+        for (_, segment) in iterate_segments(&version) {
+            segment.columns().verify_string_tables();
+        }
+        Ok(())
+    })?;
     crate::cache::evict_all_entries();
+    Ok(())
 }
 
 /// Lists the published segments whose column overlay has a corrupt file.
@@ -103,9 +108,10 @@ pub(super) fn rebuild_overlays(
     files: &FileStore,
     publisher: &VersionPublisher,
     preparer: &Preparer,
+    update_pool: &RankedPool,
     corrupt_segments: &[(&String, &SegmentView)],
 ) {
-    publisher.update_all_versions(|version| {
+    let rebuild = |version: &mut Version| {
         for (uid, base) in version.indexes.clone().iter() {
             for (segment_index, segment) in base.segments().iter().enumerate() {
                 // An earlier version can have a segment that a merge has since replaced.
@@ -121,5 +127,6 @@ pub(super) fn rebuild_overlays(
         }
         // A prepared task would publish the old layers again.
         preparer.cache.clear();
-    });
+    };
+    publisher.update_all_versions(|version| update_pool.install(|| rebuild(version)));
 }

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use lockstep_cores::{Job, JobClass};
 use lockstep_types::EngineError;
-use rayon::ThreadPool;
 
 use crate::catch_failures;
+use crate::lock_order::LockRank;
 use crate::merge::{MergeJob, MergeScheduler};
-use crate::priority::{AwaitedJob, create_foreground_pool, run_deferrable_job};
+use crate::priority::{AwaitedJob, RankedPool, create_foreground_pool, run_deferrable_job};
 use crate::version::PendingMerge;
 
 const MERGE_THREAD_COUNT: usize = 3;
@@ -25,7 +25,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The merges that a worker runs.
 pub(super) enum MergeClass {
     /// They make searches cheaper, so they have the share of a preparation.
-    Small(ThreadPool),
+    Small(RankedPool),
     Large {
         input_bytes: Range<u64>,
     },
@@ -90,7 +90,7 @@ impl MergeWorker {
 /// Runs merges on `pool` until none is pending.
 pub(super) fn run_pending_merges(
     scheduler: &MergeScheduler,
-    pool: &ThreadPool,
+    pool: &RankedPool,
     before_install: &mut dyn FnMut(),
 ) -> io::Result<()> {
     let _guard = scheduler.drain_lock.lock();
@@ -104,6 +104,7 @@ pub(super) fn run_pending_merges(
                 let message = "the pending merges lack memory or disk space";
                 return Err(io::Error::new(io::ErrorKind::ResourceBusy, message));
             }
+            LockRank::Merge.assert_wait_is_allowed();
             thread::sleep(DRAIN_POLL_INTERVAL);
             continue;
         };

@@ -8,7 +8,10 @@ mod preparations;
 mod preparer;
 mod shard_batches;
 mod task_runs;
+#[cfg(test)]
+mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -18,22 +21,22 @@ use lockstep_runtime::Disk;
 use lockstep_runtime::system::SystemDisk;
 use lockstep_types::{
     AppliedPosition, BatchInput, BatchResult, BatchUid, ENGINE_VERSION, EngineError, MemoryBudget,
-    TaskInput, VerifiedPayload,
+    TaskInput, TaskUid, VerifiedPayload,
 };
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 
 use self::background::BackgroundThreads;
 use self::preparer::Preparer;
 use self::shard_batches::{ComputedBatch, SplitCache};
 use self::task_runs::TaskRun;
 use crate::checkpoint::{Checkpointer, Scrubber};
+use crate::lock_order::{LockRank, RankedMutex};
 use crate::merge::MergeScheduler;
 use crate::migration::TaskRules;
-use crate::priority::{create_foreground_pool, run_deferrable_job};
+use crate::priority::{RankedPool, create_foreground_pool, create_update_pool, run_deferrable_job};
 use crate::publisher::{VersionPublisher, VersionUpdate};
 use crate::storage::{FileStore, create_corruption_error};
-use crate::update::{TaskApplier, estimate_input_bytes};
+use crate::update::{Preparation, TaskApplier, estimate_input_bytes};
 use crate::{MergePolicy, StorageLimits, Version, catch_failures, migration};
 
 /// Smaller payloads are applied on the calling thread, which is faster than waking a pool.
@@ -78,8 +81,8 @@ struct Components {
     checkpointer: Checkpointer,
     preparer: Preparer,
     merges: MergeScheduler,
-    /// Locked before the publisher.
-    computed_batch: Mutex<ComputedBatch>,
+    /// Every batch holds it, so that no repair of overlays outdates a preparation that it has taken.
+    computed_batch: RankedMutex<ComputedBatch>,
     /// They are freed in the background, because their preparations take milliseconds.
     finished_batches: Mutex<Vec<ComputedBatch>>,
     split_cache: SplitCache,
@@ -92,7 +95,8 @@ struct Components {
 pub struct Engine {
     options: EngineOptions,
     components: Arc<Components>,
-    foreground_pool: ThreadPool,
+    /// Only the holder of the publisher's `update_lock` uses it.
+    foreground_pool: RankedPool,
     background: BackgroundThreads,
 }
 
@@ -120,7 +124,7 @@ impl Engine {
                 options.indexing_thread_count,
             )?,
             merges,
-            computed_batch: Mutex::default(),
+            computed_batch: RankedMutex::new(LockRank::Batch),
             finished_batches: Mutex::default(),
             split_cache: SplitCache::default(),
             suspected_corruption: Mutex::default(),
@@ -128,7 +132,7 @@ impl Engine {
             publisher,
         });
         Ok(Self {
-            foreground_pool: create_foreground_pool("index-apply", options.indexing_thread_count)?,
+            foreground_pool: create_update_pool(options.indexing_thread_count)?,
             background: BackgroundThreads::start(&components, options.merges_in_background)?,
             components,
             options,
@@ -193,7 +197,8 @@ impl Engine {
         let Components { files, publisher, merges, .. } = &*self.components;
         publisher.cancel_reservation();
         catch_failures(|| {
-            merge_worker::run_pending_merges(merges, &self.foreground_pool, &mut before_install)?;
+            let pool = create_foreground_pool("index-merge", self.options.indexing_thread_count)?;
+            merge_worker::run_pending_merges(merges, &pool, &mut before_install)?;
             while maintenance::compact_layers(files, publisher, None)? {}
             Ok(())
         })
@@ -219,6 +224,14 @@ impl Engine {
         self.replace_state(|checkpointer| checkpointer.install_version(version))
     }
 
+    /// Runs an `operation` that opens or verifies many files, on a pool for which no batch waits.
+    fn run_on_loading_pool<T: Send>(
+        &self,
+        operation: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        create_foreground_pool("index-load", self.options.indexing_thread_count)?.install(operation)
+    }
+
     /// Runs an operation that publishes a version which does not descend from the current one.
     fn replace_state<T: Send>(
         &self,
@@ -230,7 +243,7 @@ impl Engine {
         let page_errors = self.components.files.page_errors();
         let count = page_errors.get_count();
         // A success has published its version, whose first use reports a page error.
-        let result = catch_failures(|| self.foreground_pool.install(|| operation(checkpointer)))
+        let result = catch_failures(|| self.run_on_loading_pool(|| operation(checkpointer)))
             .map_err(|error| page_errors.check_count(count).err().map_or(error, EngineError::Io));
         preparer.cache.clear();
         *self.components.computed_batch.lock() = ComputedBatch::default();
@@ -265,21 +278,36 @@ impl Engine {
         if !corrupt_overlays.is_empty() {
             let mut computed_batch = self.components.computed_batch.lock();
             *computed_batch = ComputedBatch::default();
-            self.foreground_pool.install(|| {
-                maintenance::rebuild_overlays(files, publisher, preparer, &corrupt_overlays)
-            });
+            let pool = &self.foreground_pool;
+            maintenance::rebuild_overlays(files, publisher, preparer, pool, &corrupt_overlays);
             preparer.cache.clear();
         }
         checkpointer.repair_checkpoint_file()?;
         *self.components.suspected_corruption.lock() = None;
         let position = version.position;
-        maintenance::discard_unverified_caches(version);
+        maintenance::discard_unverified_caches(version)?;
         Ok(position)
     }
 
+    /// Waits for the preparations of `batch`, and only then calls `begin_update`: a preparation may
+    /// wait for a merge, which needs `update_lock`.
+    fn take_preparations<'a>(
+        &'a self,
+        batch: &BatchInput,
+        begin_update: fn(&'a VersionPublisher) -> io::Result<VersionUpdate<'a>>,
+    ) -> io::Result<(VersionUpdate<'a>, BTreeMap<TaskUid, Arc<Preparation>>)> {
+        let Components { publisher, preparer, .. } = &*self.components;
+        let take = |task: &TaskInput| Some((task.uid, preparer.take_preparation(task)?));
+        let taken = Vec::from_iter(batch.tasks.iter().filter_map(take));
+        let update = begin_update(publisher)?;
+        Ok((update, taken.into_iter().map(|(uid, taken)| (uid, taken.preparation)).collect()))
+    }
+
     fn apply_tasks(&self, batch: &BatchInput) -> io::Result<BatchResult> {
-        let Components { files, publisher, preparer, .. } = &*self.components;
-        let update = publisher.begin_update()?;
+        let Components { files, computed_batch, .. } = &*self.components;
+        let _batch_guard = computed_batch.lock();
+        let (update, mut preparations) =
+            self.take_preparations(batch, VersionPublisher::begin_update)?;
         check_next_batch(&update.base, batch)?;
         if let Some(shard) = update.base.get_shard() {
             let message = format!("batch {} has no decision for shard {shard}", batch.uid);
@@ -292,7 +320,7 @@ impl Engine {
         let mut outcomes = Vec::with_capacity(batch.tasks.len());
         let mut run = TaskRun::new(files, &self.foreground_pool);
         for (offset, task) in batch.tasks.iter().enumerate() {
-            let preparation = preparer.take_preparation(task);
+            let preparation = preparations.remove(&task.uid);
             let (rest, policy) = (&batch.tasks[offset..], &self.options.merge_policy);
             if !has_version_1_rules
                 && let Some(outcome) = run.apply_combined_task(&mut version, rest, policy)?

@@ -8,6 +8,7 @@ use lockstep_cores::JobClass;
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
+use crate::lock_order::LockRank;
 use crate::merge::SegmentPin;
 use crate::priority::AwaitedJob;
 use crate::update::{MIN_BULK_INPUT_BYTES, Preparation};
@@ -39,6 +40,13 @@ pub(super) struct Slot {
     pub work: AwaitedJob,
     /// The segments that the preparation has read, until a batch takes it.
     pub pin: Mutex<Option<SegmentPin>>,
+}
+
+/// A preparation that a batch has taken.
+pub(super) struct TakenPreparation {
+    pub preparation: Arc<Preparation>,
+    /// Keeps merges from replacing its segments until the batch holds `update_lock`.
+    _pin: Option<SegmentPin>,
 }
 
 struct Entry {
@@ -83,6 +91,7 @@ impl PreparationCache {
         });
         let slot = entries[position].slot.clone();
         drop(entries);
+        let _rank = LockRank::Preparation.acquire_guard();
         let _guard = queue_lock.map(Mutex::lock);
         let mut preparation = slot.preparation.lock();
         let is_needed = self.entries.lock().iter().any(|entry| Arc::ptr_eq(&entry.slot, &slot));
@@ -103,7 +112,8 @@ impl PreparationCache {
         &self,
         task: &TaskInput,
         read_shared_cpu_time: impl Fn() -> Duration,
-    ) -> Option<Arc<Preparation>> {
+    ) -> Option<TakenPreparation> {
+        LockRank::Preparation.assert_wait_is_allowed();
         let mut entries = self.entries.lock();
         let position = find_entry(&entries, task.operation.as_ref()?, task.payload.as_ref()?.hash)?;
         let Entry { slot, input_bytes, .. } = entries.swap_remove(position);
@@ -133,9 +143,9 @@ impl PreparationCache {
                 break None;
             }
         };
-        *slot.pin.lock() = None;
+        let _pin = slot.pin.lock().take();
         self.used_slots.lock().push(slot);
-        preparation
+        preparation.map(|preparation| TakenPreparation { preparation, _pin })
     }
 
     /// Replaces each finished preparation for which `replace` returns another one. A batch never
@@ -168,6 +178,11 @@ impl PreparationCache {
             }
             entry.active_at.elapsed() > PREPARATION_LIFETIME
         });
+    }
+
+    #[cfg(test)]
+    pub fn is_empty(&self) -> bool {
+        self.entries.lock().is_empty()
     }
 
     pub fn clear(&self) {

@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 use lockstep_cores::release_core;
 use lockstep_types::{IndexOperation, MemoryBudget, Placement, TaskInput, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
-use rayon::ThreadPool;
 
-use super::preparations::{PreparationCache, Slot, estimate_duration};
+use super::preparations::{PreparationCache, Slot, TakenPreparation, estimate_duration};
 use crate::Version;
 use crate::merge::{MIN_SLOW_PREPARATION_DURATION, MergeScheduler, SegmentPin, SegmentPins};
-use crate::priority::{AwaitedJob, CpuClocks, create_observed_nice_pool};
+use crate::priority::{AwaitedJob, CpuClocks, RankedPool, create_observed_nice_pool};
 use crate::publisher::VersionPublisher;
 use crate::shards::place_missing_index;
 use crate::storage::FileStore;
@@ -48,7 +47,7 @@ pub(super) struct Preparer {
     memory_budget: MemoryBudget,
     thread_count: usize,
     /// Runs small preparations, reads of small write sets, and all rebases, which must outpace the batches.
-    pub nice_pool: ThreadPool,
+    pub nice_pool: RankedPool,
     nice_pool_clocks: CpuClocks,
     /// The leader admits one holder of each at a time. They bound the memory when a preparation outlives
     /// its write or its leader.
@@ -163,7 +162,7 @@ impl Preparer {
         AwaitedJob::default().run_on_new_pool("index-prepare", self.thread_count, read)
     }
 
-    pub fn take_preparation(&self, task: &TaskInput) -> Option<Arc<Preparation>> {
+    pub fn take_preparation(&self, task: &TaskInput) -> Option<TakenPreparation> {
         self.cache.take_preparation(task, || self.nice_pool_clocks.read_sum())
     }
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::task_runs::TaskRun;
 use super::{Components, Engine, check_next_batch, is_small_task};
 use crate::Version;
+use crate::publisher::{VersionPublisher, VersionUpdate};
 use crate::shards::{PreparedSplit, ShardBatch, TaskReport};
 use crate::update::Preparation;
 
@@ -94,7 +95,7 @@ impl Engine {
         context: &ShardContext,
     ) -> io::Result<ShardReport> {
         let mut computed = self.components.computed_batch.lock();
-        let update = self.components.publisher.begin_shard_batch()?;
+        let update = self.begin_shard_batch(&mut computed, batch)?;
         let shard_batch = self.create_shard_batch(&update.base, batch, context);
         let version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
         let report = shard_batch.create_report(&version, computed.reports.clone());
@@ -109,7 +110,7 @@ impl Engine {
         decision: &BatchDecision,
     ) -> io::Result<BatchResult> {
         let mut computed = self.components.computed_batch.lock();
-        let update = self.components.publisher.begin_shard_batch()?;
+        let update = self.begin_shard_batch(&mut computed, batch)?;
         let shard_batch = self.create_shard_batch(&update.base, batch, context);
         let mut version = self.compute_local_tasks(&mut computed, &update.base, shard_batch)?;
         let position = shard_batch.apply_decision(&mut version, decision)?;
@@ -120,8 +121,23 @@ impl Engine {
         if context.split.is_some() {
             self.components.split_cache.clear();
         }
-        self.components.finished_batches.lock().push(std::mem::take(&mut computed));
+        self.components.finished_batches.lock().push(std::mem::take(&mut *computed));
         Ok(BatchResult { position, outcomes: decision.result.outcomes.clone() })
+    }
+
+    /// Adds the preparations of `batch` to `computed`, and then begins the update.
+    fn begin_shard_batch(
+        &self,
+        computed: &mut ComputedBatch,
+        batch: &BatchInput,
+    ) -> io::Result<VersionUpdate<'_>> {
+        if computed.batch_uid != Some(batch.uid) {
+            *computed = ComputedBatch { batch_uid: Some(batch.uid), ..ComputedBatch::default() };
+        }
+        let (update, preparations) =
+            self.take_preparations(batch, VersionPublisher::begin_shard_batch)?;
+        computed.preparations.extend(preparations);
+        Ok(update)
     }
 
     fn create_shard_batch<'a>(
@@ -143,9 +159,6 @@ impl Engine {
     ) -> io::Result<Version> {
         let ShardBatch { batch, context, .. } = shard_batch;
         check_next_batch(base, batch)?;
-        if computed.batch_uid != Some(batch.uid) {
-            *computed = ComputedBatch { batch_uid: Some(batch.uid), ..ComputedBatch::default() };
-        }
         let fixed_context = ShardContext { revised_tasks: BTreeMap::new(), ..context.clone() };
         let has_same_base = (computed.base.as_ref())
             .is_some_and(|(old, context)| Arc::ptr_eq(old, base) && *context == fixed_context);
@@ -173,9 +186,6 @@ impl Engine {
         let mut run = TaskRun::new(shard_batch.files, &self.foreground_pool);
         for task in &batch.tasks[task_count..] {
             let report = if shard_batch.is_local_task(task) {
-                if let Some(preparation) = self.components.preparer.take_preparation(task) {
-                    computed.preparations.insert(task.uid, preparation);
-                }
                 let preparation = computed.preparations.get(&task.uid).map(Arc::as_ref);
                 let is_small = is_small_task(&version, task);
                 run.begin_task(&mut version, task, is_small && preparation.is_none());

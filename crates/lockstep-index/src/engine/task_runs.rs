@@ -8,11 +8,11 @@ use std::io;
 use std::sync::Arc;
 
 use lockstep_types::{IndexOperation, TaskInput, TaskOutcome, TaskUid};
-use rayon::ThreadPool;
 
 use super::{MIN_PARALLEL_PAYLOAD_BYTES, get_payload_size, is_small_task};
 use crate::merge::MergePolicy;
 use crate::parallel::map_in_parallel;
+use crate::priority::RankedPool;
 use crate::storage::FileStore;
 use crate::update::{AppliedPrefix, apply_task_prefix};
 use crate::{IndexView, Version};
@@ -31,7 +31,7 @@ fn find_run_index(task: &TaskInput) -> Option<&String> {
 
 pub(super) struct TaskRun<'a> {
     files: &'a FileStore,
-    pool: &'a ThreadPool,
+    pool: &'a RankedPool,
     /// The number of the run's tasks on each index. Overlays are deferred from the second on.
     task_counts: BTreeMap<&'a str, usize>,
     payload_bytes: usize,
@@ -42,7 +42,7 @@ pub(super) struct TaskRun<'a> {
 }
 
 impl<'a> TaskRun<'a> {
-    pub fn new(files: &'a FileStore, pool: &'a ThreadPool) -> Self {
+    pub fn new(files: &'a FileStore, pool: &'a RankedPool) -> Self {
         let (task_counts, outcomes) = Default::default();
         Self { files, pool, task_counts, payload_bytes: 0, last_examined_uid: None, outcomes }
     }

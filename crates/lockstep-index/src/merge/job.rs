@@ -9,6 +9,7 @@ use super::output::{MergedSegment, partition_inputs};
 use super::pins::{POLL_INTERVAL, PinStrength};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
+use crate::lock_order::LockRank;
 use crate::publisher::release_after_readers;
 use crate::segment::{GroupId, SegmentBuilder, estimate_merge_heap};
 use crate::version::PendingMerge;
@@ -132,9 +133,13 @@ impl<'a> MergeJob<'a> {
     /// Publishes `outputs`, unless the merge has become obsolete. If a preparation has pinned an
     /// input, a large merge waits, and a small one is repeated later.
     pub fn install_outputs(&mut self, MergeOutputs(mut outputs): MergeOutputs) -> io::Result<()> {
+        let _rank = LockRank::Merge.acquire_guard();
+        let _finished =
+            self.claim.scheduler.pins.announce_finished_merge(&self.claim.input.segments);
+        // The build has freed its heap, and a bulk preparation must not wait for a merge that waits.
+        self.claim.oversized_guard = None;
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let builder = SegmentBuilder::new(&scheduler.files, input);
-        let _finished = scheduler.pins.announce_finished_merge(&input.segments);
         let finish_time = Instant::now();
         // Catching up without the lock leaves only the changes made meanwhile for the locked pass.
         let mut catch_up_count = 0;

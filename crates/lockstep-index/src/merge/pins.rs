@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::SegmentView;
+use crate::lock_order::LockRank;
 use crate::segment::SegmentId;
 
 /// Redoing a shorter preparation delays other tasks less than pinning its segments costs searches.
@@ -83,6 +84,7 @@ pub(super) struct FinishedMerge(SegmentPins, Arc<[SegmentId]>);
 impl SegmentPins {
     /// Waits at most `timeout` for the finished merges of `segments` that no pin holds back.
     pub fn wait_for_finished_merges(&self, segments: &[SegmentView], timeout: Duration) {
+        LockRank::Merge.assert_wait_is_allowed();
         let (ids, start) = (list_ids::<Vec<_>>(segments), Instant::now());
         let has_merge = |state: &PinState| {
             let mut merges = state.finished_merges.iter();

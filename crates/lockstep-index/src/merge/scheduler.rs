@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::crash_counter::CrashCounter;
 use super::pins::{POLL_INTERVAL, PinStrength, SegmentPins};
+use crate::lock_order::{LockRank, RankedMutex};
 use crate::publisher::VersionPublisher;
 use crate::segment::{GroupId, estimate_merge_heap};
 use crate::storage::FileStore;
@@ -41,7 +42,7 @@ pub(crate) struct MergeScheduler {
     pub(super) crashes: CrashCounter,
     pub pins: SegmentPins,
     /// Held by a caller that waits for all merges, which then do not wait for preparations.
-    pub drain_lock: Mutex<()>,
+    pub drain_lock: RankedMutex<()>,
     /// Bulk preparations share it. A merge that cannot be split to fit its heap limit excludes them.
     pub oversized_merge_lock: Arc<RwLock<()>>,
     pub memory_budget: MemoryBudget,
@@ -76,7 +77,7 @@ impl MergeScheduler {
             publisher,
             crashes: CrashCounter::open(files),
             pins: SegmentPins::default(),
-            drain_lock: Mutex::default(),
+            drain_lock: RankedMutex::new(LockRank::MergeDrain),
             oversized_merge_lock: Arc::default(),
             memory_budget,
             running: Mutex::default(),
@@ -116,6 +117,7 @@ impl MergeScheduler {
     /// Waits at most `BACKLOG_TIMEOUT`, and only while a small merge runs, so that a merge that
     /// fails or is pinned delays no batch.
     pub fn wait_for_backlog(&self) {
+        LockRank::Merge.assert_wait_is_allowed();
         let start = Instant::now();
         while start.elapsed() < BACKLOG_TIMEOUT
             && self.count_backlog_segments() > MAX_BACKLOG_SEGMENT_COUNT

@@ -234,6 +234,32 @@ fn the_scrub_rebuilds_a_corrupt_overlay_in_the_served_and_each_staged_version() 
 }
 
 #[test]
+fn the_repair_of_an_overlay_finishes_beside_batches_that_use_the_only_indexing_thread() {
+    let options = EngineOptions {
+        indexing_thread_count: 1,
+        merges_in_background: false,
+        ..Default::default()
+    };
+    let engine = add_documents(TestEngine::with_options(options).without_write_events(), 400_000);
+    let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));
+    engine.apply_task(Task::update_documents(serde_json::Value::from_iter(rows)));
+    corrupt_overlay_files(&engine);
+    assert_eq!(count_price(&engine, 7), 0, "the corruption must hide the price");
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        std::thread::scope(|scope| {
+            let scrub = scope.spawn(|| engine.engine.verify_files().unwrap());
+            let tasks = vec![create_documents(500_000..502_000, 0); 20];
+            while !scrub.is_finished() {
+                engine.try_apply_batch(&tasks).unwrap();
+            }
+        });
+        sender.send(count_price(&engine, 7)).unwrap();
+    });
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(300)), Ok(1));
+}
+
+#[test]
 fn a_foreign_write_to_an_overlay_fails_reads_until_the_next_load() {
     let engine = create_engine(400_000);
     let rows = (0..100_000).map(|id| json!({ "id": id, "price": id + 1 }));

@@ -1,6 +1,8 @@
 //! Seeded property test of I4, I14 and I15: outcomes, documents, text, columns and digests equal a
 //! model, whatever the batching, merge timing, thread count, preparations, restarts and rebuilds.
 
+mod concurrency;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -12,6 +12,7 @@ mod tls;
 #[cfg(target_os = "linux")]
 mod write_watcher;
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -140,9 +141,19 @@ pub fn shorten_time_slice() {
     }
 }
 
+thread_local! {
+    static HAS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the calling thread has called [`lower_thread_priority`].
+pub fn has_low_priority() -> bool {
+    HAS_LOW_PRIORITY.get()
+}
+
 /// Niceness 10 leaves a thread a tenth of a contended core: it yields to searches and still makes
 /// progress. Only Linux has a niceness for each thread.
 pub fn lower_thread_priority() {
+    HAS_LOW_PRIORITY.set(true);
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(10) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
