@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lockstep_types::SharedBytes;
 
+use super::file_map::FileMap;
 use super::guarded_map::GuardedMap;
 use crate::disk::get_parent_directory;
 use crate::{Disk, DiskFile, DiskSpace, InodeCounts, MutableBytes, OpenMode, PageErrorFlag};
@@ -165,13 +166,15 @@ impl DiskFile for SystemFile {
     fn map_bytes(&self) -> io::Result<SharedBytes> {
         // SAFETY: the trait forbids callers to modify a mapped file, and the lock on the data
         // directory excludes other nodes.
-        Ok(Arc::new(unsafe { memmap2::Mmap::map(&self.0)? }))
+        Ok(Arc::new(unsafe { FileMap::new(memmap2::Mmap::map(&self.0)?) }))
     }
 
     fn map_bytes_for_random_access(&self, flag: Arc<PageErrorFlag>) -> io::Result<SharedBytes> {
         // SAFETY: as in `map_bytes`.
         let map = unsafe { memmap2::Mmap::map(&self.0)? };
         map.advise(memmap2::Advice::Random)?;
+        // SAFETY: `Mmap::map` maps the whole file as shared.
+        let map = unsafe { FileMap::new(map) };
         Ok(Arc::new(GuardedMap::new(map, flag)))
     }
 
@@ -190,6 +193,6 @@ impl DiskFile for SystemFile {
         // A write to a hole would raise SIGBUS on a full disk.
         rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, byte_count as u64)?;
         // SAFETY: the caller has the only handle of the file.
-        Ok(Box::new(unsafe { memmap2::MmapMut::map_mut(&self.0)? }))
+        Ok(Box::new(unsafe { FileMap::new(memmap2::MmapMut::map_mut(&self.0)?) }))
     }
 }

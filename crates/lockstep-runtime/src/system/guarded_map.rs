@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use memmap2::Mmap;
 
+use super::file_map::FileMap;
 use crate::PageErrorFlag;
 
 /// The handler waits this long for [`MAPS`], which its own thread holds if it interrupted an update.
@@ -20,10 +21,10 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// lock never allocates.
 static MAPS: Mutex<BTreeMap<usize, (usize, Arc<PageErrorFlag>)>> = Mutex::new(BTreeMap::new());
 
-pub(super) struct GuardedMap(Mmap);
+pub(super) struct GuardedMap(FileMap<Mmap>);
 
 impl GuardedMap {
-    pub fn new(map: Mmap, flag: Arc<PageErrorFlag>) -> Self {
+    pub fn new(map: FileMap<Mmap>, flag: Arc<PageErrorFlag>) -> Self {
         static INSTALLATION: Once = Once::new();
         INSTALLATION.call_once(install_handler);
         let start = map.as_ptr().addr();

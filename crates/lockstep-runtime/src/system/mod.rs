@@ -3,6 +3,7 @@
 mod client;
 mod connection;
 mod disk;
+mod file_map;
 mod guarded_map;
 mod handshake;
 mod resolver;
