@@ -142,6 +142,7 @@ impl ReplicaComponents {
         tasks.spawn_task(payload_keeper.clone().run_cleanup());
         tasks.spawn_task(snapshot_server.clone().run_hold_expiry());
         tasks.spawn_task(preparer.clone().run_cleanup());
+        tasks.spawn_task(preparer.clone().run_prefix_preparations());
         tasks.spawn_task(scrubber.clone().run_periodic_passes());
         tasks.spawn_task(scrubber.clone().run_requested_passes());
         Self {

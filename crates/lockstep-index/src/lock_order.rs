@@ -20,6 +20,8 @@ pub(crate) enum LockRank {
     Batch,
     /// The queue of preparations, and a preparation that is running.
     Preparation,
+    /// A step of the preparation of an upload that is still arriving.
+    Prefix,
     /// Any thread pool except the one of [`Self::UpdatePool`].
     Pool,
     /// A merge that is being built or installed.

@@ -58,7 +58,7 @@ impl Network for LimitedNetwork {
 async fn time_write(store: &PayloadStore, id: PayloadId, chunks: Vec<Bytes>) -> Duration {
     let chunks: Vec<_> = chunks.into_iter().map(Ok).collect();
     let started_at = Instant::now();
-    let upload = store.stage_upload(futures::stream::iter(chunks), 0, false, None).await;
+    let upload = store.stage_upload(futures::stream::iter(chunks), 0, false, None, None).await;
     let voters = [(0..VOTER_COUNT).collect()];
     store.store_on_majority(id, &upload.unwrap().descriptor, &voters, false).await.unwrap();
     started_at.elapsed()

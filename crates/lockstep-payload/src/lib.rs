@@ -12,6 +12,7 @@
 //! verification.
 
 mod fetch;
+mod incoming;
 mod local;
 mod messages;
 mod quorum;
@@ -31,13 +32,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+pub use incoming::IncomingUpload;
 pub use local::compute_file_hash;
 pub use local::journal::decode_journal;
 use lockstep_runtime::{Endpoint, Runtime, is_transient_error};
 use lockstep_types::{ApiError, Digest, ErrorCode, NodeId, PayloadId, PayloadRef, VerifiedPayload};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 pub use upload::{RecipientIds, Upload, UploadDescriptor};
 
@@ -149,6 +151,7 @@ struct StoreState {
     config: PayloadConfig,
     files: Arc<local::PayloadFiles>,
     uploads: Mutex<BTreeMap<messages::UploadId, Arc<relay::StagedUpload>>>,
+    upload_subscriber: Mutex<Option<mpsc::UnboundedSender<IncomingUpload>>>,
     members: RwLock<Arc<Members>>,
     is_obsolete: RwLock<Arc<dyn Fn(PayloadId) -> bool + Send + Sync>>,
     is_catching_up: watch::Sender<bool>,
@@ -195,6 +198,7 @@ impl PayloadStore {
             config,
             files,
             uploads: Mutex::default(),
+            upload_subscriber: Mutex::default(),
             members: RwLock::default(),
             is_obsolete: RwLock::new(Arc::new(|_| false)),
             is_catching_up: watch::Sender::new(false),

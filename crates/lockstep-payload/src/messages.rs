@@ -35,6 +35,9 @@ pub(crate) struct AnnounceUpload {
     pub expected_bytes: u64,
     #[serde(default)]
     pub may_use_reserve: bool,
+    /// Only in the first announcement. See [`crate::IncomingUpload`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<Bytes>,
 }
 
 /// Asks the origin which node to read a run of chunks from. The response is `None` if the client has

@@ -98,6 +98,7 @@ pub(crate) fn join_upload(store: &PayloadStore, announcement: AnnounceUpload) ->
             store.state.files.get_upload_reserve(announcement.may_use_reserve),
         );
         let upload = StagedUpload::new(&writer, None);
+        store.notify_subscriber(&announcement, &upload);
         let members = store.get_members();
         let copy = Arc::new(UploadCopy {
             store: store.clone(),

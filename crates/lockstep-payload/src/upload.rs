@@ -75,13 +75,15 @@ pub struct Upload {
 impl PayloadStore {
     /// Consumes `body` in bounded memory, and returns at its end, while members may still be
     /// copying it. An error of the stream is returned unchanged. `expected_bytes` is a hint, or 0.
-    /// `may_use_reserve` is for deletions, as in [`Self::store_on_majority`].
+    /// `may_use_reserve` is for deletions, as in [`Self::store_on_majority`]. With a `label`, each
+    /// member that copies the body also passes it to [`Self::subscribe_to_uploads`].
     pub async fn stage_upload(
         &self,
         body: impl Stream<Item = Result<Bytes, ApiError>> + Send,
         expected_bytes: u64,
         may_use_reserve: bool,
         recipient_ids: RecipientIds,
+        label: Option<Bytes>,
     ) -> Result<Upload, ApiError> {
         let config = &self.state.config;
         let mut body = pin!(body.fuse());
@@ -105,6 +107,7 @@ impl PayloadStore {
             chunk_bytes: config.chunk_bytes as u32,
             expected_bytes,
             may_use_reserve,
+            label,
         };
         let mut writer = StagedWriter::new(
             self.state.files.clone(),
@@ -140,7 +143,7 @@ impl PayloadStore {
         }
         let hash = writer.finish_file();
         let size_bytes = upload.file.get_written_bytes();
-        let content = UploadContent::Staged(announcement);
+        let content = UploadContent::Staged(AnnounceUpload { label: None, ..announcement });
         Ok(Upload {
             descriptor: UploadDescriptor { size_bytes, hash, content, recipient_ids },
             _release: Some(release),
@@ -186,6 +189,7 @@ impl PayloadStore {
     ) -> oneshot::Sender<()> {
         let (upload_id, call_timeout) = (announcement.upload_id, self.state.config.call_timeout);
         self.state.uploads.lock().insert(upload_id, upload.clone());
+        self.notify_subscriber(announcement, &upload);
         let members = self.get_members();
         let is_selected =
             |id: &NodeId| members.voter_ids.contains(id) || is_recipient(recipient_ids, *id);

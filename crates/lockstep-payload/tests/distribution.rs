@@ -145,7 +145,7 @@ async fn measure_upload(scenario: Scenario, stores: &[PayloadStore], number: u64
             Ok(Bytes::from(vec![7; PAYLOAD_BYTES / SCALE / 1000]))
         });
         let expected_bytes = (PAYLOAD_BYTES / SCALE) as u64;
-        let upload = origin.stage_upload(body, expected_bytes, false, None).await.unwrap();
+        let upload = origin.stage_upload(body, expected_bytes, false, None, None).await.unwrap();
         let voters = [(0..voter_count).collect()];
         origin.store_on_majority(*id, &upload.descriptor, &voters, false).await.unwrap();
         upload

@@ -78,7 +78,7 @@ impl Cluster {
         let chunks: Vec<_> = content.chunks(777).map(Bytes::copy_from_slice).map(Ok).collect();
         self.members[1]
             .store
-            .stage_upload(futures::stream::iter(chunks), content.len() as u64, false, None)
+            .stage_upload(futures::stream::iter(chunks), content.len() as u64, false, None, None)
             .await
             .unwrap()
     }
@@ -305,7 +305,7 @@ async fn retained_payloads_that_fill_a_slot_get_no_files() {
     let cluster = Cluster::start_with_journal(1, 8).await;
     let member = &cluster.members[0];
     let body = futures::stream::iter([Ok(generate_content(4).into())]);
-    let upload = &member.store.stage_upload(body, 4, false, None).await.unwrap();
+    let upload = &member.store.stage_upload(body, 4, false, None, None).await.unwrap();
     let group = Vec::from_iter((1..=1100).map(|number| (create_id(number), &upload.descriptor)));
     member.store.store_group_on_majority(&group, &[[0].into()]).await.unwrap();
     let id = create_id(2000);
@@ -432,7 +432,7 @@ async fn failed_body_leaves_no_file() {
     let body = futures::stream::iter([Ok(generate_content(100_000).into())])
         .chain(futures::stream::once(failure));
     assert_eq!(
-        cluster.members[1].store.stage_upload(body, 0, false, None).await.err(),
+        cluster.members[1].store.stage_upload(body, 0, false, None, None).await.err(),
         Some(expected.clone())
     );
     cluster.wait_for_empty_staging().await;

@@ -125,6 +125,18 @@ pub trait IndexEngine: Send + Sync + 'static {
         self.prepare_task(operation, payload)
     }
 
+    /// Caches work on an upload that is still arriving, for the `prepare_task` of a payload that begins
+    /// with the same bytes. Changes no state. The calls for one upload do not overlap.
+    fn prepare_prefix(
+        &self,
+        _prefix: &crate::UploadPrefix,
+    ) -> Result<crate::PrefixStatus, EngineError> {
+        Ok(crate::PrefixStatus::Ended)
+    }
+
+    /// Releases the work of `prepare_prefix`, unless a preparation has taken it.
+    fn discard_prefix(&self, _upload_id: u128) {}
+
     /// Finds the documents that `shard` drops when `split` halves indexes, so that its batch need
     /// not. Changes no state. A repeated call reads only the documents that have changed since.
     fn prepare_split(

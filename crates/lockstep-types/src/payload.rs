@@ -40,3 +40,22 @@ pub struct PayloadRef {
     pub size_bytes: u64,
     pub hash: Digest,
 }
+
+/// The unverified bytes of an upload that have arrived.
+pub struct UploadPrefix {
+    pub upload_id: u128,
+    pub operation: crate::IndexOperation,
+    pub bytes: crate::SharedBytes,
+    /// The size of the last prefix of this upload that was prepared, or 0.
+    pub previous_bytes: usize,
+}
+
+/// The result of preparing an [`UploadPrefix`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefixStatus {
+    Extended,
+    /// Another upload is being prepared, and this one has not begun.
+    Busy,
+    /// No longer prefix will be prepared. The work on the earlier ones may remain.
+    Ended,
+}

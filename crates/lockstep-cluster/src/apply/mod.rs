@@ -22,5 +22,5 @@ pub(crate) use confirmations::ConfirmationStore;
 pub(crate) use exchange::ResultExchange;
 pub(crate) use fence::fence_task;
 pub(crate) use history::ApplyHistory;
-pub(crate) use preparer::{PreparationPermit, Preparer, TaskCost};
+pub(crate) use preparer::{PreparationPermit, Preparer, TaskCost, create_upload_label};
 pub(crate) use verifier::DigestVerifier;

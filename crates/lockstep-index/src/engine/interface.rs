@@ -6,8 +6,9 @@ use crate::update::{estimate_preparation_bytes, get_write_set_rules, read_write_
 use crate::{catch_failures, shards};
 use lockstep_types::{
     AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint, Digest,
-    EngineError, IndexEngine, IndexFile, IndexOperation, Placement, ShardContext, ShardId,
-    ShardReport, ShardSplit, Verdict, VerifiedPayload, WriteSet, WriteSetRules,
+    EngineError, IndexEngine, IndexFile, IndexOperation, Placement, PrefixStatus, ShardContext,
+    ShardId, ShardReport, ShardSplit, UploadPrefix, Verdict, VerifiedPayload, WriteSet,
+    WriteSetRules,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +38,15 @@ impl IndexEngine for Engine {
         let result = self.run_on_newest_version(prepare);
         // The files of a preparation that filled the disk must not refuse the next write.
         result.inspect_err(|_| self.components.checkpointer.delete_unused_files())
+    }
+
+    fn prepare_prefix(&self, prefix: &UploadPrefix) -> Result<PrefixStatus, EngineError> {
+        self.run_on_newest_version(|| self.components.preparer.prepare_prefix(prefix))
+            .inspect_err(|_| self.discard_prefix(prefix.upload_id))
+    }
+
+    fn discard_prefix(&self, upload_id: u128) {
+        self.components.preparer.cache.prefixes.discard_prefix(upload_id);
     }
 
     fn prepare_split(&self, split: &ShardSplit, shard: ShardId) -> Result<(), EngineError> {

@@ -4,6 +4,7 @@ mod background;
 mod interface;
 mod maintenance;
 mod merge_worker;
+mod prefixes;
 mod preparations;
 mod preparer;
 mod shard_batches;

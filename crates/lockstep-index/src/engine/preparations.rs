@@ -8,6 +8,7 @@ use lockstep_cores::JobClass;
 use lockstep_types::{Digest, IndexOperation, TaskInput};
 use parking_lot::Mutex;
 
+use super::prefixes::PrefixCache;
 use crate::lock_order::LockRank;
 use crate::merge::SegmentPin;
 use crate::priority::AwaitedJob;
@@ -62,6 +63,7 @@ pub(super) struct PreparationCache {
     entries: Mutex<Vec<Entry>>,
     /// Applied preparations. They are freed in the background, because that takes milliseconds.
     used_slots: Mutex<Vec<Arc<Slot>>>,
+    pub prefixes: PrefixCache,
 }
 
 impl PreparationCache {
@@ -186,6 +188,7 @@ impl PreparationCache {
     }
 
     pub fn clear(&self) {
+        self.prefixes.clear();
         self.discard_entries(|_| true);
     }
 

@@ -4,8 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_cores::release_core;
-use lockstep_types::{IndexOperation, MemoryBudget, Placement, TaskInput, VerifiedPayload};
+use lockstep_cores::{JobClass, release_core};
+use lockstep_types::{
+    IndexOperation, MemoryBudget, Placement, PrefixStatus, TaskInput, UploadPrefix, VerifiedPayload,
+};
 use parking_lot::{Mutex, RwLock};
 
 use super::preparations::{PreparationCache, Slot, TakenPreparation, estimate_duration};
@@ -16,7 +18,8 @@ use crate::publisher::VersionPublisher;
 use crate::shards::place_missing_index;
 use crate::storage::FileStore;
 use crate::update::{
-    MIN_BULK_INPUT_BYTES, Preparation, estimate_preparation_bytes, get_target_index, prepare_task,
+    MIN_BULK_INPUT_BYTES, Preparation, PreparedPrefix, estimate_preparation_bytes,
+    get_target_index, prepare_task,
 };
 
 /// A preparation is rebased once this many documents have changed.
@@ -108,12 +111,18 @@ impl Preparer {
                 .then(|| self.oversized_merge_lock.try_read_for(OVERSIZED_MERGE_TIMEOUT));
             let build_bytes = input_bytes.min(files.limits.max_build_bytes as u64);
             let _memory = self.memory_budget.force_reserve(build_bytes * HEAP_BYTES_PER_INPUT_BYTE);
+            let prefix = cache.prefixes.take_prefix(operation, payload);
             let prepare = || {
                 let Some(version) = self.pin_index(slot, operation, input_bytes) else {
                     return Ok(None);
                 };
                 let version = place_missing_index(version, operation, placement);
-                prepare_task(files, &version, operation, payload)
+                let completed =
+                    prefix.map(|it| it.complete(files, &version, payload)).transpose()?;
+                match completed.flatten() {
+                    None => prepare_task(files, &version, operation, payload),
+                    preparation => Ok(preparation),
+                }
             };
             let medium_guard = (MIN_BACKGROUND_INPUT_BYTES..MIN_BULK_INPUT_BYTES)
                 .contains(&input_bytes)
@@ -132,6 +141,25 @@ impl Preparer {
             slot.pin.lock().iter().for_each(SegmentPin::record_finish);
             result
         })
+    }
+
+    /// Runs one step of the preparation of an upload, unless that would exceed a limit on memory.
+    pub fn prepare_prefix(&self, prefix: &UploadPrefix) -> io::Result<PrefixStatus> {
+        let (Self { files, cache, publisher, .. }, size_bytes) =
+            (self, (*prefix.bytes).as_ref().len());
+        let begin = || PreparedPrefix::new(&*publisher.get_version()?, &prefix.operation);
+        let slot = match cache.prefixes.find_slot(prefix, self.thread_count, begin)? {
+            Ok(slot) => slot,
+            Err(status) => return Ok(status),
+        };
+        let heap_bytes = (size_bytes - prefix.previous_bytes) as u64 * HEAP_BYTES_PER_INPUT_BYTE;
+        let reservation = (prefix.previous_bytes < files.limits.max_build_bytes)
+            .then(|| self.memory_budget.try_reserve(heap_bytes));
+        let Some(reservation) = reservation.flatten() else { return Ok(PrefixStatus::Ended) };
+        // Writes already wait for the preparation of a stored payload.
+        let is_deferred = self.bulk_preparation_lock.is_locked();
+        let class = if is_deferred { JobClass::Deferrable } else { JobClass::Awaited };
+        slot.run_step(files, (&prefix.bytes, reservation), class)
     }
 
     /// Returns the version to prepare `operation` against, and pins the segments of its index.

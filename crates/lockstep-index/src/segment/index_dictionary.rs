@@ -92,6 +92,17 @@ impl IndexDictionary {
         self.finish_training().map(|(_, section)| section)
     }
 
+    /// The margin covers the error of the estimate when a merge reads the whole index.
+    fn get_max_shared_bytes(&self) -> u64 {
+        self.age.trained_bytes * MAX_GROWTH_FACTOR * 2
+    }
+
+    /// The dictionary that a new segment with at least `json_bytes` may get, if that is the index's.
+    pub fn predict_dictionary(&self, json_bytes: u64) -> Option<Arc<Dictionary>> {
+        let training = (json_bytes < self.get_max_shared_bytes()).then(|| self.finish_training());
+        training?.map(|(dictionary, _)| dictionary)
+    }
+
     /// The dictionary of a new segment. A small segment has none, and one that dwarfs the index
     /// has its own.
     pub(super) fn select_dictionary(
@@ -101,11 +112,9 @@ impl IndexDictionary {
     ) -> Option<Arc<Dictionary>> {
         let exceeds =
             |size_bytes| source.document_count() >= source.estimate_document_count(size_bytes);
-        // The margin covers the error of the estimate when a merge reads the whole index.
-        let max_shared_bytes = self.age.trained_bytes * MAX_GROWTH_FACTOR * 2;
         if !exceeds(limits.min_compressed_bytes) {
             None
-        } else if exceeds(max_shared_bytes as usize) {
+        } else if exceeds(self.get_max_shared_bytes() as usize) {
             Some(train_dictionary(source))
         } else {
             self.finish_training().map(|(dictionary, _)| dictionary)

@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use croaring::{Bitmap, Bitset};
 use delete_log::DeleteLog;
 pub(crate) use delete_log::LiveSetId;
+pub(crate) use documents::Dictionary;
 pub use floors::FloorTable;
 pub(crate) use index_dictionary::{DictionaryAge, IndexDictionary};
 pub(crate) use keys::hash_document_id;
@@ -34,7 +35,7 @@ pub(crate) use live_set::LiveSet;
 pub(crate) use patch_list::{Patch, PatchBuffer, PatchList, SortedPatches};
 pub(crate) use patches::{Generation, PatchStack};
 pub(crate) use sections::{
-    DerivedSections, OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap,
+    Analysis, DerivedSections, OpenSection, SectionFormat, SegmentBuilder, estimate_merge_heap,
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use source::{DocumentSource, MergeSource, ReadBuffers};

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use lockstep_types::{
-    ApiError, DocumentFormat, ErrorCode, FullFeed, IndexOperation, TimestampMicros,
+    ApiError, DocumentFormat, ErrorCode, FullFeed, IndexOperation, SharedBytes, TimestampMicros,
     VerifiedPayload, WriteMethod,
 };
 use serde_json::Value;
@@ -40,6 +40,7 @@ pub(super) struct Upload {
     full_feed: Option<FullFeed>,
     /// The format against which the rows were read and checked.
     price_list_format: Option<PriceListFormat>,
+    /// `None` until `finish_parsing`.
     pub price_checks: Option<PriceChecks>,
 }
 
@@ -67,53 +68,40 @@ impl DocumentChange {
         index: &IndexView,
         rules: TaskRules,
     ) -> Result<Self, ApiError> {
-        let csv_rules = CsvRules::select_for_version(rules.engine_version);
-        let (bytes, versions) = ((*payload.bytes).as_ref(), TaskVersions::parse(operation, index)?);
-        let mut row_versions = RowVersions::default();
-        let (rows, filter) = match operation {
-            IndexOperation::WriteDocuments {
-                method,
-                format,
-                primary_key,
-                skip_creation,
-                full_feed,
-                ..
-            } => {
-                let price_list_format = find_checked_format(index, rules);
-                let documents = DocumentPayload::split_with_number_columns(
-                    *format,
-                    payload.bytes.clone(),
-                    csv_rules,
-                    price_list_format.map_or(&[], |_| &PriceListFormat::AMOUNT_ATTRIBUTES),
-                )?;
-                let key = select_primary_key(index, primary_key.as_deref(), &documents)?
-                    .unwrap_or_default();
-                let partition = (index.get_partition()).filter(|_| {
-                    may_skip_foreign_rows(index, *format, primary_key.as_deref(), &key)
-                });
-                let keyed =
-                    KeyedPayload::new(documents, key, versions.attribute.as_deref(), partition)?;
-                let price_checks = price_list_format
-                    .map(|it| PriceChecks::new(&keyed, *method, full_feed.as_ref(), it))
-                    .transpose()?;
-                row_versions = keyed.versions;
-                let upload = Upload {
-                    payload: keyed,
-                    method: *method,
-                    skip_creation: *skip_creation,
-                    requested_primary_key: primary_key.clone(),
-                    full_feed: full_feed.clone(),
-                    price_list_format: price_list_format.cloned(),
-                    price_checks,
-                };
-                let filter = full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
-                (Rows::Documents(Box::new(upload)), filter.map(Value::from))
+        // An invalid `version` parameter precedes the errors of the payload.
+        TaskVersions::parse(operation, index)?;
+        let rows = match operation {
+            IndexOperation::WriteDocuments { .. } => {
+                let mut upload = Upload::parse(operation, (&payload.bytes, true), index, rules)?;
+                upload.finish_parsing()?;
+                Rows::Documents(upload)
             }
-            IndexOperation::DeleteDocumentsById { .. } => (Rows::Ids(IdList::parse(bytes)?), None),
-            IndexOperation::DeleteDocumentsByFilter { .. } => {
-                (Rows::None, Some(parse_json_payload(bytes)?))
+            IndexOperation::DeleteDocumentsById { .. } => {
+                Rows::Ids(IdList::parse((*payload.bytes).as_ref())?)
             }
+            IndexOperation::DeleteDocumentsByFilter { .. } => Rows::None,
             _ => panic!("{operation:?} changes no documents"),
+        };
+        Self::from_rows(operation, (payload, rows), index, rules)
+    }
+
+    /// `rows` are those of `payload` under the settings of `index`.
+    pub(super) fn from_rows(
+        operation: &IndexOperation,
+        (payload, rows): (&VerifiedPayload, Rows),
+        index: &IndexView,
+        rules: TaskRules,
+    ) -> Result<Self, ApiError> {
+        let versions = TaskVersions::parse(operation, index)?;
+        let (row_versions, filter) = match &rows {
+            Rows::Documents(upload) => {
+                let filter = upload.full_feed.as_ref().and_then(|feed| feed.filter.as_deref());
+                (upload.payload.versions, filter.map(Value::from))
+            }
+            Rows::Ids(_) => (RowVersions::default(), None),
+            Rows::None => {
+                (RowVersions::default(), Some(parse_json_payload((*payload.bytes).as_ref())?))
+            }
         };
         let filter = filter.map(Arc::new);
         let versions =
@@ -252,6 +240,57 @@ impl DocumentChange {
 }
 
 impl Upload {
+    /// Reads the rows in `bytes`, with which the payload ends if `is_last`.
+    pub fn parse(
+        operation: &IndexOperation,
+        (bytes, is_last): (&SharedBytes, bool),
+        index: &IndexView,
+        rules: TaskRules,
+    ) -> Result<Box<Self>, ApiError> {
+        let IndexOperation::WriteDocuments {
+            method,
+            format,
+            primary_key,
+            skip_creation,
+            full_feed,
+            ..
+        } = operation
+        else {
+            panic!("{operation:?} writes no documents")
+        };
+        let price_list_format = find_checked_format(index, rules);
+        let mut documents = DocumentPayload::create_incomplete(
+            *format,
+            CsvRules::select_for_version(rules.engine_version),
+            price_list_format.map_or(&[], |_| &PriceListFormat::AMOUNT_ATTRIBUTES),
+        );
+        documents.extend_records(bytes.clone(), is_last)?;
+        let key =
+            select_primary_key(index, primary_key.as_deref(), &documents)?.unwrap_or_default();
+        let partition = (index.get_partition())
+            .filter(|_| may_skip_foreign_rows(index, *format, primary_key.as_deref(), &key));
+        let mut payload = KeyedPayload::new(documents, key);
+        payload.read_keys(index.settings().version_attribute.as_deref(), partition)?;
+        Ok(Box::new(Self {
+            payload,
+            method: *method,
+            skip_creation: *skip_creation,
+            requested_primary_key: primary_key.clone(),
+            full_feed: full_feed.clone(),
+            price_list_format: price_list_format.cloned(),
+            price_checks: None,
+        }))
+    }
+
+    /// Runs the steps that need all rows.
+    pub fn finish_parsing(&mut self) -> Result<(), ApiError> {
+        self.payload.group_ids()?;
+        self.price_checks = (self.price_list_format.as_ref())
+            .map(|it| PriceChecks::new(&self.payload, self.method, self.full_feed.as_ref(), it))
+            .transpose()?;
+        Ok(())
+    }
+
     fn check_documents(&self, index: &IndexView) -> Result<(), ApiError> {
         let KeyedPayload { documents, primary_key, repeated_positions, .. } = &self.payload;
         if documents.document_count() == 0 {

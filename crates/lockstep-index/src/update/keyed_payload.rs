@@ -32,6 +32,8 @@ pub(super) struct KeyedPayload {
     /// All positions of each id that repeats, by representative.
     pub repeated_positions: HashMap<u32, Vec<u32>>,
     pub versions: RowVersions,
+    /// Empty after `group_ids`.
+    chunks: Vec<ChunkKeys>,
 }
 
 /// What one pass over some documents finds.
@@ -43,44 +45,57 @@ struct ChunkKeys {
 }
 
 impl KeyedPayload {
+    /// The result has no rows until [`Self::read_keys`].
+    pub fn new(documents: DocumentPayload, primary_key: String) -> Self {
+        Self {
+            documents,
+            primary_key,
+            is_partial: false,
+            representatives: Vec::new(),
+            positions_by_hash: Vec::new(),
+            repeated_positions: HashMap::default(),
+            versions: RowVersions::default(),
+            chunks: Vec::new(),
+        }
+    }
+
+    /// Adds the unconverted documents. Each is a representative until [`Self::group_ids`].
+    ///
     /// Fails with the error of the first document that is malformed or has an invalid id or version.
     /// With a `partition`, it may succeed if only documents of other partitions are invalid.
-    pub fn new(
-        mut documents: DocumentPayload,
-        primary_key: String,
+    pub fn read_keys(
+        &mut self,
         version_attribute: Option<&str>,
         partition: Option<&Partition>,
-    ) -> Result<Self, ApiError> {
+    ) -> Result<(), ApiError> {
+        let Self { documents, primary_key, .. } = self;
         let (format, rules) = (documents.format, documents.csv_rules);
         let read_keys = |keys: &mut ChunkKeys, position, document: &str| {
-            let id = read_row_id_with_rules(format, document, &primary_key, rules)?;
+            let id = read_row_id_with_rules(format, document, primary_key, rules)?;
             keys.entries.push((compute_short_hash(id), position));
             keys.versions.add_row(version_attribute, position, document)
         };
         let own_chunks = partition.and_then(|partition| {
-            let foreign_flags =
-                documents.map_ids(&primary_key, |id| !partition.owns_id(id)).ok()?;
+            let foreign_flags = documents.map_ids(primary_key, |id| !partition.owns_id(id)).ok()?;
             documents.convert_documents(foreign_flags.concat(), read_keys).ok()
         });
-        let is_partial = own_chunks.is_some();
+        self.is_partial = own_chunks.is_some();
         // After an error, all documents are read, because an earlier one may be invalid too.
         let chunks =
             own_chunks.map_or_else(|| documents.convert_documents(Vec::new(), read_keys), Ok)?;
-        let versions =
-            RowVersions::from_chunks(chunks.iter().map(|keys| keys.versions), &documents)?;
         let entries = chunks.iter().flat_map(|keys| &keys.entries);
-        let representatives = Vec::from_iter(entries.map(|(_, position)| *position));
-        let mut payload = Self {
-            positions_by_hash: sort_positions(&chunks, representatives.len())?,
-            documents,
-            primary_key,
-            is_partial,
-            representatives,
-            repeated_positions: HashMap::default(),
-            versions,
-        };
-        payload.group_repeated_ids()?;
-        Ok(payload)
+        self.representatives.extend(entries.map(|(_, position)| *position));
+        self.chunks.extend(chunks);
+        self.versions =
+            RowVersions::from_chunks(self.chunks.iter().map(|keys| keys.versions), documents)?;
+        Ok(())
+    }
+
+    /// Completes the payload after its last [`Self::read_keys`].
+    pub fn group_ids(&mut self) -> Result<(), ApiError> {
+        let chunks = std::mem::take(&mut self.chunks);
+        self.positions_by_hash = sort_positions(&chunks, self.representatives.len())?;
+        self.group_repeated_ids()
     }
 
     fn group_repeated_ids(&mut self) -> Result<(), ApiError> {
@@ -114,12 +129,14 @@ impl KeyedPayload {
         position: u32,
         converter: &'a mut RecordConverter,
     ) -> &'a str {
-        self.documents.read_document(position, converter).expect("`new` validated every document")
+        self.documents
+            .read_document(position, converter)
+            .expect("`read_keys` validated every document")
     }
 
     /// The id of a document of this payload.
     pub fn get_id<'a>(&self, document: &'a str) -> &'a str {
-        extract_document_id(document, &self.primary_key).expect("`new` validated every id")
+        extract_document_id(document, &self.primary_key).expect("`read_keys` validated every id")
     }
 
     pub fn find_representative(&self, id: &str, converter: &mut RecordConverter) -> Option<u32> {

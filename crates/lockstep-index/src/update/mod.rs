@@ -11,6 +11,7 @@ mod indexes;
 mod key_case;
 mod keyed_payload;
 mod late_selection;
+mod prefix;
 mod preparation;
 mod price_rows;
 mod price_uploads;
@@ -33,6 +34,7 @@ use serde_json::json;
 
 use self::change::DocumentChange;
 use self::combined::apply_combined_tasks;
+pub(crate) use self::prefix::PreparedPrefix;
 pub(crate) use self::preparation::*;
 pub(crate) use self::summary::{DocumentCounts, check_deleted_fraction};
 pub(crate) use self::write_set::read_write_set;

@@ -60,6 +60,24 @@ impl PreparedChange {
         change: Arc<DocumentChange>,
         input_bytes: u64,
     ) -> io::Result<Option<Self>> {
+        let rows = change.list_rows();
+        Self::complete_change(
+            files,
+            index,
+            (change.clone(), input_bytes),
+            Resolution::new(index),
+            &rows,
+        )
+    }
+
+    /// Like [`Self::new`]. `resolution` is that of all rows except `rows`, against `index`.
+    pub(super) fn complete_change(
+        files: &FileStore,
+        index: &IndexView,
+        (change, input_bytes): (Arc<DocumentChange>, u64),
+        resolution: Resolution,
+        rows: &[u32],
+    ) -> io::Result<Option<Self>> {
         let Some((base, filter)) = begin_preparation(&change, index) else { return Ok(None) };
         let Some(task_time) = change.versions.select_task_time(&base, None) else {
             return Ok(None);
@@ -67,7 +85,7 @@ impl PreparedChange {
         let filters = Arc::new(change.versions.collect_filters(&base));
         let resolver = Resolver::new(files, &base, (&change, &filters), task_time);
         let selection = select_documents(resolver, filter.as_ref())?;
-        let outcome = match resolver.resolve_documents(&change.list_rows(), &selection) {
+        let outcome = match resolver.complete_resolution(resolution, rows, &selection) {
             Err(ResolveError::Local(error)) => return Err(error),
             Err(ResolveError::Rejected(None, _)) => return Ok(None),
             Err(ResolveError::Rejected(Some(row), _)) => PreparedOutcome::RejectedRow(row),
@@ -100,20 +118,7 @@ impl PreparedChange {
 
     /// Whether a rebase onto `index` is correct, and cheaper than repeating the change.
     pub(super) fn is_valid_for(&self, index: &IndexView) -> bool {
-        let Self { change, base, .. } = self;
-        let max_change_count =
-            MIN_REBASED_CHANGE_COUNT.max((self.input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
-        let has_same_rules = |(index, _): (IndexView, _)| {
-            let (oldest, feed_version) =
-                (change.versions.get_oldest_version(base), change.versions.get_feed_version());
-            base.metadata.versions.has_same_rules(&index.metadata.versions, oldest, feed_version)
-        };
-        (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
-            && base.schema.has_same_text(&index.schema)
-            && base.schema.has_same_columns(&index.schema)
-            && change.is_parsed_for(index)
-            && self.estimate_changes(index) <= max_change_count
-            && begin_preparation(change, index).is_some_and(has_same_rules)
+        can_rebase(&self.change, (&self.base, index), self.input_bytes)
     }
 
     /// Repeats the change against `index` without parsing it again, if that is possible.
@@ -378,8 +383,30 @@ impl PreparedChange {
     }
 }
 
+/// Whether the result of `change` on `base` can be rebased onto `index`, for less than writing
+/// `input_bytes` costs. `begin_change` has run on `base`.
+pub(super) fn can_rebase(
+    change: &DocumentChange,
+    (base, index): (&IndexView, &IndexView),
+    input_bytes: u64,
+) -> bool {
+    let max_change_count =
+        MIN_REBASED_CHANGE_COUNT.max((input_bytes / INPUT_BYTES_PER_CHANGE) as usize);
+    let has_same_rules = |(index, _): (IndexView, _)| {
+        let (oldest, feed_version) =
+            (change.versions.get_oldest_version(base), change.versions.get_feed_version());
+        base.metadata.versions.has_same_rules(&index.metadata.versions, oldest, feed_version)
+    };
+    (base.segments.is_empty() || base.metadata.epoch == index.metadata.epoch)
+        && base.schema.has_same_text(&index.schema)
+        && base.schema.has_same_columns(&index.schema)
+        && change.is_parsed_for(index)
+        && estimate_changes(base, index) <= max_change_count
+        && begin_preparation(change, index).is_some_and(has_same_rules)
+}
+
 /// Returns a copy of `index` after `begin_change`, with the change's filter, unless that fails.
-fn begin_preparation(
+pub(super) fn begin_preparation(
     change: &DocumentChange,
     index: &IndexView,
 ) -> Option<(IndexView, Option<Filter>)> {

@@ -5,7 +5,7 @@ use croaring::Bitmap;
 use super::summary::ChangeSummary;
 use crate::changes::ChangedIds;
 use crate::merge::{DELETE_GARBAGE_WEIGHT, PATCH_GARBAGE_WEIGHT};
-use crate::segment::{Patch, PatchBuffer};
+use crate::segment::{Analysis, Patch, PatchBuffer};
 use crate::versioning::{Decision, StoredDocument, WriteResult};
 use crate::{DocumentAddress, IndexView, apply_patch};
 
@@ -20,11 +20,20 @@ pub(super) struct NewDocument {
     /// Whether the document is its row as it is.
     pub is_verbatim: bool,
     pub has_stamp: bool,
+    /// Whether it was resolved before the payload was complete. See `PreparedPrefix`.
+    pub is_from_prefix: bool,
 }
 
 impl NewDocument {
     pub fn get_row(&self) -> Option<u32> {
         Some(self.row).filter(|&row| row != u32::MAX)
+    }
+
+    /// The key of the document in an [`Analysis`]. Documents with equal keys have equal JSON: one that
+    /// is not its row depends on a stored document, and has a key only in the resolution of the prefix.
+    pub fn get_analysis_key(&self) -> Option<u32> {
+        let row = self.get_row().filter(|_| self.is_verbatim || self.is_from_prefix)?;
+        Some(2 * row + u32::from(self.is_verbatim))
     }
 
     /// The stored document that this one replaces.
@@ -81,6 +90,8 @@ pub(super) struct Resolution {
     pub insertions: Vec<NewDocument>,
     /// The changed documents that the overlay cannot hold. They keep their sequence.
     pub rewrites: Vec<NewDocument>,
+    /// The work on the sections of `rewrites` and of `insertions` that is already done.
+    pub analyses: [Option<Box<Analysis>>; 2],
     patch: String,
 }
 
@@ -168,6 +179,7 @@ impl Resolution {
                     ordinal: u32::MAX,
                     is_verbatim: result.is_verbatim,
                     has_stamp: !result.stamp.is_empty(),
+                    is_from_prefix: false,
                 };
                 if let Some((address, stored)) = stored {
                     new_document.sequence =

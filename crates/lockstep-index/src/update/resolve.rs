@@ -64,13 +64,27 @@ impl<'a> Resolver<'a> {
         rows: &[u32],
         selection: &[Bitmap],
     ) -> Result<Resolution, ResolveError> {
+        self.complete_resolution(Resolution::new(self.index), rows, selection)
+    }
+
+    /// The number of documents that one thread resolves at a time.
+    pub fn compute_chunk_length(&self) -> usize {
         let mean_bytes =
             self.index.metadata.totals.document_bytes / self.index.document_count().max(1);
-        let chunk_length = (CHUNK_BYTES / mean_bytes.max(1)).clamp(1, MAX_CHUNK_LENGTH) as usize;
-        let mut resolution = Resolution::new(self.index);
-        for chunk in map_in_parallel(rows.chunks(chunk_length).collect(), |rows| {
-            self.resolve_chunk(|pending_states| self.resolve_rows(rows, pending_states))
-        })? {
+        (CHUNK_BYTES / mean_bytes.max(1)).clamp(1, MAX_CHUNK_LENGTH) as usize
+    }
+
+    /// Like [`Self::resolve_documents`], after the `resolution` of other rows.
+    pub fn complete_resolution(
+        &self,
+        mut resolution: Resolution,
+        rows: &[u32],
+        selection: &[Bitmap],
+    ) -> Result<Resolution, ResolveError> {
+        let chunk_length = self.compute_chunk_length();
+        for chunk in
+            map_in_parallel(rows.chunks(chunk_length).collect(), |rows| self.resolve_chunk(rows))?
+        {
             resolution.append(chunk);
         }
         let missing = selection.iter().zip(&resolution.segments);
@@ -96,11 +110,9 @@ impl<'a> Resolver<'a> {
         Ok(resolution)
     }
 
-    fn resolve_chunk(
-        &self,
-        resolve: impl Fn(&mut Vec<PendingState>) -> Result<Resolution, ResolveError>,
-    ) -> Result<Resolution, ResolveError> {
-        self.repeat_until_evaluated(resolve).map_err(ResolveError::Local)?
+    pub fn resolve_chunk(&self, rows: &[u32]) -> Result<Resolution, ResolveError> {
+        self.repeat_until_evaluated(|pending_states| self.resolve_rows(rows, pending_states))
+            .map_err(ResolveError::Local)?
     }
 
     /// Repeats `resolve` until it lists no state that the filters of newer tasks have yet to read.

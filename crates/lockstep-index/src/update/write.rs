@@ -116,8 +116,9 @@ pub(super) fn write_resolution(
     }
 
     let first_sequence = resolver.index.metadata.next_sequence;
-    for (mut documents, sequence_base) in
-        [(resolution.rewrites, 0), (resolution.insertions, first_sequence)]
+    let outputs = [(resolution.rewrites, 0), (resolution.insertions, first_sequence)];
+    for ((mut documents, sequence_base), mut analysis) in
+        outputs.into_iter().zip(resolution.analyses)
     {
         sort_by_unique_key(&mut documents, |document| document.sequence);
         let source = ChangeSource { resolver, documents: &documents };
@@ -126,7 +127,12 @@ pub(super) fn write_resolution(
             .estimate_document_count(limits.max_build_bytes)
             .min(limits.max_segment_document_count);
         for documents in documents.chunks(max_length as usize) {
-            let mut segment = builder.build_segment(&ChangeSource { resolver, documents })?;
+            let source = &ChangeSource { resolver, documents };
+            let get_key = |ordinal: u32| documents[ordinal as usize].get_analysis_key();
+            let mut segment = match analysis.take() {
+                Some(analysis) => builder.build_analyzed_segment(source, *analysis, get_key)?,
+                None => builder.build_segment(source)?,
+            };
             (segment.metadata.group, segment.metadata.sequence_base) =
                 (first_sequence, sequence_base);
             segments.push(segment);

@@ -19,6 +19,7 @@ mod logged_deletions;
 mod model;
 mod operations;
 mod page_errors;
+mod prefixes;
 mod price_rows;
 mod recovery;
 mod refusals;

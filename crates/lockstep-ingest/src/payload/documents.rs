@@ -1,7 +1,9 @@
-//! Random access to the documents of a complete payload.
+//! Random access to the documents of a payload, or of the part of it that has arrived.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_codec::encoding::prefetch_range;
@@ -42,12 +44,21 @@ struct ConvertedChunk {
     is_full: bool,
 }
 
+/// Where the split of an incomplete payload continues.
+struct SplitState {
+    splitter: Splitter,
+    offset: usize,
+    number_columns: BTreeSet<String>,
+}
+
 pub struct DocumentPayload {
     pub format: DocumentFormat,
     pub csv_rules: CsvRules,
     bytes: SharedBytes,
     records: Vec<Range<u32>>,
     csv_header: Option<CsvHeader>,
+    /// `None` once the payload is complete.
+    split_state: Option<SplitState>,
     /// Empty until `convert_documents`.
     converted_chunks: Vec<ConvertedChunk>,
     /// By position, whether `convert_documents` has skipped the document. Empty if it skipped none.
@@ -64,31 +75,57 @@ impl DocumentPayload {
         shared_bytes: SharedBytes,
         csv_rules: CsvRules,
     ) -> Result<Self, ApiError> {
-        Self::split_with_number_columns(format, shared_bytes, csv_rules, &[])
+        let mut payload = Self::create_incomplete(format, csv_rules, &[]);
+        payload.extend_records(shared_bytes, true).map(|_| payload)
     }
 
+    /// Returns a payload that has no bytes until [`Self::extend_records`].
+    ///
     /// The CSV columns named in `number_columns` have the type `:number`, whatever their header
     /// says. A cell in them that is no number stays text.
-    pub fn split_with_number_columns(
+    pub fn create_incomplete(
         format: DocumentFormat,
-        shared_bytes: SharedBytes,
         csv_rules: CsvRules,
         number_columns: &[&str],
-    ) -> Result<Self, ApiError> {
-        let bytes = (*shared_bytes).as_ref();
-        check_payload_limits(bytes.len() as u64, 0)?;
+    ) -> Self {
         let mut splitter = Splitter::new(format, csv_rules);
         let names = number_columns.iter().map(|name| name.to_string());
         if let FormatSplitter::Csv(splitter) = &mut splitter.inner {
             let labels = number_columns.iter().map(|name| format!("{name}:number"));
             splitter.renamed_labels = names.clone().zip(labels).collect();
         }
-        let runs = predict_record_runs(format, bytes);
+        Self {
+            format,
+            csv_rules,
+            bytes: Arc::new([]),
+            records: Vec::new(),
+            csv_header: None,
+            split_state: Some(SplitState { splitter, offset: 0, number_columns: names.collect() }),
+            converted_chunks: Vec::new(),
+            skipped_flags: Vec::new(),
+        }
+    }
+
+    /// Splits the new part of `shared_bytes`, which begin with the bytes of the previous call.
+    /// `is_last` means that the payload ends with them.
+    ///
+    /// Returns whether the documents that were read before are still valid. They are not if the new
+    /// rows of a CSV show a decimal mark, and `convert_documents` then begins again.
+    pub fn extend_records(
+        &mut self,
+        shared_bytes: SharedBytes,
+        is_last: bool,
+    ) -> Result<bool, ApiError> {
+        let (format, bytes) = (self.format, (*shared_bytes).as_ref());
+        check_payload_limits(bytes.len() as u64, 0)?;
+        let mut state = self.split_state.take().expect("the payload is incomplete");
+        let (SplitState { splitter, offset, .. }, records) = (&mut state, &mut self.records);
+        let runs = predict_record_runs(format, bytes, *offset);
         // The records around each chunk boundary are in no run.
-        let mut records = Vec::with_capacity(runs.iter().map(|run| run.len() + 2).sum());
-        let (mut runs, mut offset) = (runs.into_iter().peekable(), 0);
+        records.reserve(runs.iter().map(|run| run.len() + 2).sum());
+        let mut runs = runs.into_iter().peekable();
         while let Some(record) = splitter
-            .find_record(bytes, &mut offset, true)
+            .find_record(bytes, offset, is_last)
             .map_err(|error| TextPosition::default().describe_error(format, bytes, error))?
         {
             yield_periodically(records.len());
@@ -96,26 +133,33 @@ impl DocumentPayload {
             while runs.next_if(|run| run[0].start < start).is_some() {}
             match runs.next_if(|run| run[0].start == start) {
                 Some(run) => {
-                    offset = run[run.len() - 1].end as usize;
+                    *offset = run[run.len() - 1].end as usize;
                     records.extend(run);
                 }
                 None => records.push(start..record.end as u32),
             }
             check_payload_limits(bytes.len() as u64, records.len() as u64)?;
         }
-        let mut csv_header = splitter.into_csv_header();
+        let mut csv_header = splitter.get_csv_header().cloned();
         if let Some(header) = &mut csv_header {
-            header.allow_text(&names.collect());
+            header.allow_text(&state.number_columns);
         }
-        Ok(Self {
-            format,
-            csv_rules,
-            bytes: shared_bytes,
-            records,
-            csv_header,
-            converted_chunks: Vec::new(),
-            skipped_flags: Vec::new(),
-        })
+        let headers = self.csv_header.as_ref().zip(csv_header.as_ref());
+        let is_unchanged = headers.is_none_or(|(old, new)| old.has_same_decimal_marks(new));
+        if !is_unchanged {
+            self.converted_chunks.clear();
+        }
+        (self.bytes, self.csv_header) = (shared_bytes, csv_header);
+        self.split_state = (!is_last).then_some(state);
+        Ok(is_unchanged)
+    }
+
+    /// The positions that the next call of [`Self::convert_documents`] converts. Until the payload is
+    /// complete, they end with a whole chunk.
+    pub fn get_unconverted_positions(&self) -> Range<u32> {
+        let count = self.document_count();
+        let end = if self.split_state.is_some() { count - count % CHUNK_LENGTH } else { count };
+        end.min(self.converted_chunks.len() as u32 * CHUNK_LENGTH)..end
     }
 
     pub fn document_count(&self) -> u32 {
@@ -128,7 +172,7 @@ impl DocumentPayload {
         &self,
         visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
     ) -> Result<Vec<State>, ApiError> {
-        self.visit_positions(&[], |state, position, document| {
+        self.visit_positions(0..self.document_count(), &[], |state, position, document| {
             document.map_or(Ok(()), |document| visit(state, position, document))
         })
     }
@@ -136,6 +180,7 @@ impl DocumentPayload {
     /// Like `visit_documents`, but passes `None` for a position that is set in `skipped_flags`.
     fn visit_positions<State: Default + Send>(
         &self,
+        positions: Range<u32>,
         skipped_flags: &[bool],
         visit: impl Fn(&mut State, u32, Option<&str>) -> Result<(), ApiError> + Sync,
     ) -> Result<Vec<State>, ApiError> {
@@ -154,7 +199,7 @@ impl DocumentPayload {
             Ok(state)
         };
         // Only the first error is located, because that reads the payload up to it.
-        map_in_parallel(split_range(0..self.document_count(), CHUNK_LENGTH), visit_chunk).map_err(
+        map_in_parallel(split_range(positions, CHUNK_LENGTH), visit_chunk).map_err(
             |(position, error)| match position {
                 Some(position) => self.locate_error(position, error),
                 None => error,
@@ -193,15 +238,18 @@ impl DocumentPayload {
         })
     }
 
-    /// Like `visit_documents`, and retains the converted documents for later reads. It neither
-    /// reads nor visits a position that is set in `skipped_flags`, which may be empty.
+    /// Like `visit_documents` for the documents that no earlier call has converted, and retains them
+    /// for later reads. It neither reads nor visits a position that is set in `skipped_flags`, which
+    /// may be empty.
     pub fn convert_documents<State: Default + Send>(
         &mut self,
         skipped_flags: Vec<bool>,
         visit: impl Fn(&mut State, u32, &str) -> Result<(), ApiError> + Sync,
     ) -> Result<Vec<State>, ApiError> {
-        let retained_bytes = AtomicUsize::new(0);
+        let retained_bytes =
+            AtomicUsize::new(self.converted_chunks.iter().map(|chunk| chunk.text.len()).sum());
         let chunks = self.visit_positions(
+            self.get_unconverted_positions(),
             &skipped_flags,
             |(chunk, state): &mut (ConvertedChunk, State), position, document| {
                 if position.is_multiple_of(CHUNK_LENGTH) {
@@ -224,8 +272,8 @@ impl DocumentPayload {
             },
         )?;
         self.skipped_flags = skipped_flags;
-        let states: Vec<_>;
-        (self.converted_chunks, states) = chunks.into_iter().unzip();
+        let (chunks, states): (Vec<_>, Vec<_>) = chunks.into_iter().unzip();
+        self.converted_chunks.extend(chunks);
         Ok(states)
     }
 
@@ -281,12 +329,12 @@ impl DocumentPayload {
     }
 }
 
-/// Splits the chunks of a JSON payload in parallel, each from the first position that looks like a
-/// record boundary. A run is correct if the sequential split arrives at its first record, because
+/// Splits the chunks of a JSON payload after `start` in parallel, each from the first position that looks
+/// like a record boundary. A run is correct if the sequential split arrives at its first record, because
 /// that leaves both splitters in the same state. No run is empty.
-fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u32>>> {
+fn predict_record_runs(format: DocumentFormat, bytes: &[u8], start: usize) -> Vec<Vec<Range<u32>>> {
     let state = match format {
-        _ if bytes.len() <= SPLIT_CHUNK_BYTES as usize => return Vec::new(),
+        _ if bytes.len() - start <= SPLIT_CHUNK_BYTES as usize => return Vec::new(),
         DocumentFormat::Json => JsonSplitter::AfterComma,
         DocumentFormat::Ndjson | DocumentFormat::StoredNdjson => JsonSplitter::Stream,
         DocumentFormat::Csv { .. } | DocumentFormat::StrictCsv { .. } => return Vec::new(),
@@ -308,7 +356,7 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
         };
         Ok::<_, Infallible>(Vec::from_iter(records.take(MAX_RUN_LENGTH).map(to_absolute)))
     };
-    let ranges = split_range(0..bytes.len() as u32, SPLIT_CHUNK_BYTES);
+    let ranges = split_range(start as u32..bytes.len() as u32, SPLIT_CHUNK_BYTES);
     let Ok(mut runs) = map_in_parallel(ranges, split_chunk);
     runs.retain(|run| !run.is_empty());
     runs
@@ -316,8 +364,6 @@ fn predict_record_runs(format: DocumentFormat, bytes: &[u8]) -> Vec<Vec<Range<u3
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
 
     #[test]
@@ -349,7 +395,7 @@ mod tests {
             (DocumentFormat::Ndjson, expected.join("\n")),
         ] {
             assert!(
-                predict_record_runs(format, text.as_bytes()).iter().any(|run| run.len() > 1000)
+                predict_record_runs(format, text.as_bytes(), 0).iter().any(|run| run.len() > 1000)
             );
             let payload = split(format, text).unwrap();
             let records =

@@ -71,12 +71,16 @@ pub(crate) struct PayloadFiles {
 /// Counts the links, maps and writers of one file. Only its last holder may overwrite the file.
 pub(crate) type FileUse = Arc<()>;
 
-/// A map that keeps its file from being reused.
-struct MappedFile(SharedBytes, #[expect(dead_code, reason = "held for its count")] Option<FileUse>);
+/// The start of a map, which keeps its file from being reused.
+struct MappedFile {
+    map: SharedBytes,
+    size_bytes: u64,
+    _file_use: Option<FileUse>,
+}
 
 impl AsRef<[u8]> for MappedFile {
     fn as_ref(&self) -> &[u8] {
-        (*self.0).as_ref()
+        &(*self.map).as_ref()[..self.size_bytes as usize]
     }
 }
 
@@ -372,7 +376,11 @@ fn read_and_verify(
         if !verify_file(file, payload)? {
             return Ok(None);
         }
-        Arc::new(MappedFile(file.map_bytes()?, file_use))
+        Arc::new(MappedFile {
+            map: file.map_bytes()?,
+            size_bytes: payload.size_bytes,
+            _file_use: file_use,
+        })
     } else {
         let bytes = read_file_range(file, 0, payload.size_bytes as u32)?;
         if file.get_size()? != payload.size_bytes || compute_hash(&bytes) != payload.hash {

@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_runtime::{DiskFile, OpenMode, Priority, Runtime, yield_core};
-use lockstep_types::{Digest, PayloadRef};
+use lockstep_types::{Digest, PayloadRef, SharedBytes};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::{FileUse, PayloadFiles, Reserve, check_space, read_file_range, select_priority};
+use super::{
+    FileUse, MappedFile, PayloadFiles, Reserve, check_space, read_file_range, select_priority,
+};
 use crate::PayloadError;
 
 const WRITEBACK_RANGE_BYTES: u64 = 1 << 20;
@@ -139,6 +141,18 @@ impl StagedFile {
         let file = self.get_file()?;
         let read = move || read_file_range(&*file, offset, length);
         Ok(self.runtime.run_blocking(select_priority(offset), read).await?)
+    }
+
+    /// Returns `None` until the last byte is written.
+    pub fn get_hash(&self) -> Option<Digest> {
+        self.progress.borrow().hash
+    }
+
+    /// Maps the first `size_bytes`, which are written and so no longer change.
+    pub async fn map_prefix(&self, size_bytes: u64) -> Result<SharedBytes, PayloadError> {
+        let file = self.get_file()?;
+        let map = self.runtime.run_blocking(Priority::Foreground, move || file.map_bytes()).await?;
+        Ok(Arc::new(MappedFile { map, size_bytes, _file_use: Some(self.file_use.clone()) }))
     }
 
     /// Waits until the file is fsynced, and checks that it has the content of `payload`.

@@ -34,6 +34,11 @@ impl ModelEngine {
         self.state.lock().are_large_merges_deferred
     }
 
+    #[cfg(test)]
+    pub fn list_prefix_sizes(&self) -> Vec<usize> {
+        self.state.lock().prefix_sizes.values().copied().collect()
+    }
+
     pub fn set_read_fault(&self, fault: Option<ReadFault>) {
         self.state.lock().read_fault = fault;
     }

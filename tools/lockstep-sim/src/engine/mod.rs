@@ -22,8 +22,9 @@ use files::{
 use lockstep_runtime::{Disk, OpenMode, PageErrorCounter};
 use lockstep_types::{
     ApiError, AppliedPosition, BatchDecision, BatchInput, BatchResult, BatchUid, Checkpoint,
-    Digest, EngineError, ErrorCode, IndexEngine, IndexFile, IndexOperation, ShardContext, ShardId,
-    ShardReport, TaskOutcome, Verdict, VerifiedPayload, WriteSet,
+    Digest, EngineError, ErrorCode, IndexEngine, IndexFile, IndexOperation, PrefixStatus,
+    ShardContext, ShardId, ShardReport, TaskOutcome, UploadPrefix, Verdict, VerifiedPayload,
+    WriteSet,
 };
 use parking_lot::Mutex;
 
@@ -88,6 +89,8 @@ struct EngineState {
     preparation_task_counts: Vec<usize>,
     /// The least result of `estimate_task_bytes`.
     min_task_bytes: u64,
+    /// By upload id, the sizes of the prepared prefixes that were not discarded.
+    prefix_sizes: BTreeMap<u128, usize>,
 }
 
 impl ModelEngine {
@@ -264,6 +267,17 @@ impl IndexEngine for ModelEngine {
 
     fn has_primary_key(&self, _: &str) -> bool {
         self.get_version().is_some()
+    }
+
+    fn prepare_prefix(&self, prefix: &UploadPrefix) -> Result<PrefixStatus, EngineError> {
+        let size_bytes = (*prefix.bytes).as_ref().len();
+        let previous_bytes = self.state.lock().prefix_sizes.insert(prefix.upload_id, size_bytes);
+        assert_eq!(previous_bytes.unwrap_or(0), prefix.previous_bytes);
+        Ok(PrefixStatus::Extended)
+    }
+
+    fn discard_prefix(&self, upload_id: u128) {
+        self.state.lock().prefix_sizes.remove(&upload_id);
     }
 
     fn discard_preparation(&self, payload_hash: Digest) {

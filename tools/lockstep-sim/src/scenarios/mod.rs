@@ -29,6 +29,7 @@ mod partitions;
 mod past_writes;
 mod payload_fetch;
 mod peer_keys;
+mod prefixes;
 mod preparations;
 mod queue_order;
 mod queue_polls;

@@ -3,6 +3,7 @@
 
 mod admission;
 mod crashes;
+mod prefixes;
 mod round;
 
 use std::io::ErrorKind;
@@ -20,6 +21,7 @@ use lockstep_types::{
     WriteSet,
 };
 use parking_lot::Mutex;
+pub(crate) use prefixes::create_upload_label;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

@@ -32,6 +32,7 @@ use super::messages::{
 };
 use super::registrar::Registrar;
 use super::upload_write_sets::UploadWriteSets;
+use crate::apply::create_upload_label;
 use crate::background_tasks::BackgroundTasks;
 use crate::consensus::Member;
 use crate::leader_call::AttemptError;
@@ -160,11 +161,13 @@ impl Writer {
             let (body, declared_bytes) =
                 (monitor.observe_body(body), request.client.declared_bytes);
             let is_deletion = request.operation.task_type() == TaskType::DocumentDeletion;
+            let cluster_version = self.node.read_state(TaskState::cluster_version);
+            let label = create_upload_label(&request.operation, declared_bytes, cluster_version);
             let recipient_ids =
                 self.node.read_state(|state| list_payload_recipients(state, &request.operation));
             self.node
                 .payloads
-                .stage_upload(body, declared_bytes, is_deletion, recipient_ids)
+                .stage_upload(body, declared_bytes, is_deletion, recipient_ids, label)
                 .await
                 .map(Some)
         };

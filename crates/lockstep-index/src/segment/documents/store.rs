@@ -163,6 +163,21 @@ impl<'a> RecordChunk<'a> {
         self.ends.push(self.bytes.len());
     }
 
+    /// `body` is that of a record with the same compression.
+    pub fn add_body(&mut self, body: &[u8], versions: &[u8]) {
+        let ordinal = self.get_next_ordinal();
+        append_record(&mut self.bytes, ordinal, versions, |output| output.extend_from_slice(body));
+        self.ends.push(self.bytes.len());
+    }
+
+    /// Iterates over the bodies of the records of a complete chunk.
+    pub fn iterate_bodies(&self) -> impl Iterator<Item = &[u8]> {
+        let ranges = std::iter::once(&0).chain(&self.ends).zip(&self.ends);
+        (ranges.zip(self.first_ordinal..)).map(|((&start, &end), ordinal)| {
+            read_record(Some(&self.bytes[start..end]), ordinal).body
+        })
+    }
+
     /// `similar` is the record body and the JSON of a document with the same compression.
     pub fn add_document(
         &mut self,

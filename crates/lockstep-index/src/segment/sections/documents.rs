@@ -2,20 +2,21 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use lockstep_types::versions::{DOCUMENT_SECTION, Format};
 
 use super::{OpenSection, SectionFormat};
 use crate::parallel::{map_in_parallel, sort_by_unique_key, split_range, yield_periodically};
 use crate::payload::PREFETCH_DISTANCE;
-use crate::segment::documents::{DocumentStore, DocumentWriter, RecordChunk};
+use crate::segment::documents::{Dictionary, DocumentStore, DocumentWriter, RecordChunk};
 use crate::segment::keys::{KeyEntry, hash_document_id};
 use crate::segment::{DocumentSource, MergeSource, ReadBuffers, SegmentBuilder, SegmentView};
 use crate::storage::SectionWriter;
 use crate::{Blob, OrdinalMap, extract_document_id};
 
 /// JSON that one thread encodes at a time. It shares the level 2 cache with the dictionary.
-const CHUNK_BYTES: usize = 128 << 10;
+pub(super) const CHUNK_BYTES: usize = 128 << 10;
 
 /// Chunks held in memory before they are written.
 const CHUNKS_PER_WRITE: usize = 256;
@@ -33,47 +34,7 @@ impl SectionFormat for DocumentStore {
         writer: &mut SectionWriter,
     ) -> io::Result<()> {
         let dictionary = builder.dictionary.select_dictionary(source, &builder.files.limits);
-        let encode_chunk = |ordinals: Range<u32>| {
-            let mut chunk = RecordChunk::new(dictionary.as_ref(), ordinals.start);
-            let (buffers, mut versions) = (&mut ReadBuffers::default(), Vec::new());
-            let mut keys = Vec::with_capacity(ordinals.len());
-            let mut replaced = String::new();
-            let find_replaced = |ordinal| {
-                let (segment, ordinal) =
-                    source.find_replaced(ordinal).filter(|_| dictionary.is_some())?;
-                let store = &segment.documents.reader;
-                store.has_dictionary(dictionary.as_ref()).then_some((store, ordinal))
-            };
-            for ordinal in ordinals {
-                yield_periodically(ordinal as usize);
-                if let Some((store, later)) = find_replaced(ordinal + PREFETCH_DISTANCE) {
-                    store.prefetch_document(later);
-                }
-                versions.clear();
-                source.append_versions(ordinal, buffers, &mut versions);
-                let document = source.read_document(ordinal, buffers);
-                let id = extract_document_id(document, builder.primary_key)
-                    .expect("the id was validated when it was written");
-                keys.push(KeyEntry::new(hash_document_id(id), ordinal));
-                let similar = find_replaced(ordinal).map(|(store, ordinal)| {
-                    let record = store.read_record(ordinal);
-                    store.decode_record(record, &mut replaced);
-                    (record.body, replaced.as_bytes())
-                });
-                chunk.add_document(document, &versions, similar);
-            }
-            io::Result::Ok((chunk.compress_deferred(), keys))
-        };
-        let mut writer = DocumentWriter::new(writer, source.document_count());
-        let mut keys = Vec::with_capacity(source.document_count() as usize);
-        for ranges in split_into_chunks(source).chunks(CHUNKS_PER_WRITE) {
-            for (chunk, chunk_keys) in map_in_parallel(ranges.to_vec(), encode_chunk)? {
-                writer.append_chunk(&chunk)?;
-                keys.extend(chunk_keys);
-            }
-        }
-        sort_by_unique_key(&mut keys, |&entry| entry);
-        writer.finish(dictionary.as_ref(), |ordinal| source.get_sequence(ordinal), || keys)
+        write_documents(builder, source, dictionary.as_ref(), |_| None, writer)
     }
 
     fn merge(
@@ -117,6 +78,70 @@ impl SectionFormat for DocumentStore {
     fn get_section(segment: &SegmentView) -> &OpenSection<Self> {
         &segment.documents
     }
+}
+
+/// Writes a section. `find_compressed` returns the key entry and the record body of the document at an
+/// ordinal, if that is already compressed with `dictionary`.
+pub(super) fn write_documents<'a>(
+    builder: SegmentBuilder,
+    source: &impl DocumentSource,
+    dictionary: Option<&Arc<Dictionary>>,
+    find_compressed: impl Fn(u32) -> Option<(KeyEntry, &'a [u8])> + Sync,
+    writer: &mut SectionWriter,
+) -> io::Result<()> {
+    let mut writer = DocumentWriter::new(writer, source.document_count());
+    let mut keys = Vec::with_capacity(source.document_count() as usize);
+    for ranges in split_into_chunks(source).chunks(CHUNKS_PER_WRITE) {
+        for (chunk, chunk_keys) in map_in_parallel(ranges.to_vec(), |ordinals| {
+            io::Result::Ok(encode_chunk(builder, (source, ordinals), dictionary, &find_compressed))
+        })? {
+            writer.append_chunk(&chunk)?;
+            keys.extend(chunk_keys);
+        }
+    }
+    sort_by_unique_key(&mut keys, |&entry| entry);
+    writer.finish(dictionary, |ordinal| source.get_sequence(ordinal), || keys)
+}
+
+pub(super) fn encode_chunk<'a, 'body>(
+    builder: SegmentBuilder,
+    (source, ordinals): (&impl DocumentSource, Range<u32>),
+    dictionary: Option<&'a Arc<Dictionary>>,
+    find_compressed: impl Fn(u32) -> Option<(KeyEntry, &'body [u8])>,
+) -> (RecordChunk<'a>, Vec<KeyEntry>) {
+    let mut chunk = RecordChunk::new(dictionary, ordinals.start);
+    let (buffers, mut versions) = (&mut ReadBuffers::default(), Vec::new());
+    let mut keys = Vec::with_capacity(ordinals.len());
+    let mut replaced = String::new();
+    let find_replaced = |ordinal| {
+        let (segment, ordinal) = source.find_replaced(ordinal).filter(|_| dictionary.is_some())?;
+        let store = &segment.documents.reader;
+        store.has_dictionary(dictionary).then_some((store, ordinal))
+    };
+    for ordinal in ordinals {
+        yield_periodically(ordinal as usize);
+        versions.clear();
+        source.append_versions(ordinal, buffers, &mut versions);
+        if let Some((key, body)) = find_compressed(ordinal) {
+            keys.push(key.with_ordinal(ordinal));
+            chunk.add_body(body, &versions);
+            continue;
+        }
+        if let Some((store, later)) = find_replaced(ordinal + PREFETCH_DISTANCE) {
+            store.prefetch_document(later);
+        }
+        let document = source.read_document(ordinal, buffers);
+        let id = extract_document_id(document, builder.primary_key)
+            .expect("the id was validated when it was written");
+        keys.push(KeyEntry::new(hash_document_id(id), ordinal));
+        let similar = find_replaced(ordinal).map(|(store, ordinal)| {
+            let record = store.read_record(ordinal);
+            store.decode_record(record, &mut replaced);
+            (record.body, replaced.as_bytes())
+        });
+        chunk.add_document(document, &versions, similar);
+    }
+    (chunk.compress_deferred(), keys)
 }
 
 fn split_into_chunks(source: &impl DocumentSource) -> Vec<Range<u32>> {

@@ -1,6 +1,7 @@
 //! Builds and merges the sections of a segment. To add a kind, implement [`SectionFormat`] and
 //! give `SegmentView` a field for it; the compiler then lists the places that build and store it.
 
+mod analysis;
 mod columns;
 mod derived;
 mod documents;
@@ -12,6 +13,7 @@ mod text_chunks;
 use std::io;
 use std::sync::Arc;
 
+pub(crate) use analysis::Analysis;
 pub(super) use columns::extend_overlay;
 pub(crate) use derived::DerivedSections;
 use lockstep_types::IndexFile;
@@ -118,10 +120,7 @@ impl<'a> SegmentBuilder<'a> {
         self,
         source: &impl DocumentSource,
     ) -> io::Result<Arc<OpenSection<Reader>>> {
-        const SAMPLE_BYTES: usize = 1 << 30;
-        let json_bytes = SAMPLE_BYTES as u64 * u64::from(source.document_count())
-            / u64::from(source.estimate_document_count(SAMPLE_BYTES));
-        self.write_section(json_bytes / JSON_BYTES_PER_SECTION_BYTE, |writer| {
+        self.write_section(estimate_section_bytes(source), |writer| {
             Reader::build(self, source, writer)
         })
     }
@@ -134,11 +133,27 @@ impl<'a> SegmentBuilder<'a> {
     }
 
     pub fn build_segment(self, source: &impl DocumentSource) -> io::Result<SegmentView> {
+        self.assemble_segment(
+            source,
+            || self.build_section(source),
+            || self.build_section(source),
+            || self.build_section(source),
+        )
+    }
+
+    /// Runs the builds of the large sections, and beside them those of the others.
+    fn assemble_segment(
+        self,
+        source: &impl DocumentSource,
+        build_documents: impl FnOnce() -> io::Result<Arc<OpenSection<DocumentStore>>> + Send,
+        build_text: impl FnOnce() -> io::Result<Arc<OpenSection<TextReader>>> + Send,
+        build_columns: impl FnOnce() -> io::Result<Arc<OpenSection<Columns>>> + Send,
+    ) -> io::Result<SegmentView> {
         let build_small_sections =
             || (self.build_section(source), self.build_price_section(source));
         let ((columns, (scalars, prices)), (documents, text)) = run_both(
-            || run_both(|| self.build_section(source), build_small_sections),
-            || run_both(|| self.build_section(source), || self.build_section(source)),
+            || run_both(build_columns, build_small_sections),
+            || run_both(build_documents, build_text),
         );
         Ok(SegmentView {
             prices: prices?,
@@ -181,6 +196,13 @@ impl<'a> SegmentBuilder<'a> {
             ..SegmentView::new(documents, input.text.clone(), columns, self.merge_section(source)?)
         })
     }
+}
+
+fn estimate_section_bytes(source: &impl DocumentSource) -> u64 {
+    const SAMPLE_BYTES: usize = 1 << 30;
+    let json_bytes = SAMPLE_BYTES as u64 * u64::from(source.document_count())
+        / u64::from(source.estimate_document_count(SAMPLE_BYTES));
+    json_bytes / JSON_BYTES_PER_SECTION_BYTE
 }
 
 /// An estimate of the peak heap bytes of [`SegmentBuilder::merge_segments`] and its source.

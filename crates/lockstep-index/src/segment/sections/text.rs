@@ -13,7 +13,7 @@ use crate::text::{TextMergeInput, TextReader, estimate_text_merge_heap, merge_te
 
 /// Runs above this multiple of `max_build_bytes` are written as a part, and the parts are merged.
 /// Text that consists of codes has ten times the terms of prose.
-const RUN_BYTES_PER_BUILD_BYTE: usize = 2;
+pub(super) const RUN_BYTES_PER_BUILD_BYTE: usize = 2;
 
 impl SectionFormat for TextReader {
     const KIND: &'static str = "text";

@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 
-use crate::Flattener;
 use crate::parallel::{map_in_parallel, split_range, yield_periodically};
 use crate::scalars::ScalarRules;
 use crate::segment::{DocumentSource, ReadBuffers, SegmentBuilder};
 use crate::text::{TextBuilder, TextRun};
+use crate::{FlatDocument, Flattener};
 
 /// Bounds on the JSON that one thread is expected to tokenize at a time. Its terms should fit in
 /// the L2 cache.
@@ -18,10 +18,10 @@ const MIN_CHUNK_BYTES: usize = 256 << 10;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 
 /// A chunk ends early at this many occurrences, which is several times those of ordinary text.
-const MAX_CHUNK_OCCURRENCE_COUNT: usize = 1 << 20;
+pub(super) const MAX_CHUNK_OCCURRENCE_COUNT: usize = 1 << 20;
 
 /// A document above this size is a chunk of its own, and weighs one for each multiple of it.
-const LARGE_DOCUMENT_BYTES: usize = 512 << 10;
+pub(super) const LARGE_DOCUMENT_BYTES: usize = 512 << 10;
 
 /// The weight of the chunks of one step.
 const MAX_STEP_WEIGHT: usize = 32;
@@ -93,6 +93,16 @@ impl<'a> ChunkQueue<'a> {
     }
 }
 
+#[inline]
+pub(super) fn tokenize_document(
+    (builder, scalars): (&mut TextBuilder, Option<ScalarRules>),
+    document: FlatDocument,
+) {
+    let values = document.iter();
+    builder
+        .add_document(values.filter(|it| !scalars.is_some_and(|rules| rules.contains_value(it))));
+}
+
 /// Tokenizes a prefix of `ordinals`, and returns it with new chunks for the rest.
 fn tokenize_chunk(
     (builder, scalars): (&mut TextBuilder, Option<ScalarRules>),
@@ -110,10 +120,7 @@ fn tokenize_chunk(
             large_chunk = Some(Chunk::Pending { ordinals: end..end + 1, weight: document_weight });
             break;
         }
-        let values = flattener.flatten(document).iter();
-        builder.add_document(
-            values.filter(|value| !scalars.is_some_and(|it| it.contains_value(value))),
-        );
+        tokenize_document((builder, scalars), flattener.flatten(document));
         end += 1;
     }
     let rest = end + u32::from(large_chunk.is_some())..ordinals.end;

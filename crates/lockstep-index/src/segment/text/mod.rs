@@ -60,7 +60,7 @@ pub use occurrence::{
 };
 pub use prefetch::{TermKey, find_all_terms};
 pub use reader::TextReader;
-pub use runs::{TextRun, write_text};
+pub use runs::{TextRun, write_reordered_text, write_text};
 pub use term_range::TermRange;
 pub use typos::TypoAutomaton;
 pub use unsplit_words::{UnsplitWords, WordHash};

@@ -99,9 +99,20 @@ impl TextRun {
 
 /// Writes one section for the documents of `runs`, in order. Uses the current rayon pool.
 pub fn write_text(runs: &[TextRun], output: &mut (impl Write + Send)) -> io::Result<()> {
+    write_reordered_text(runs, runs.iter().map(|run| run.document_count).sum(), None, output)
+}
+
+/// Like [`write_text`]. `ordinal_map` has the ordinal of each document of `runs`, or
+/// `OrdinalMap::DELETED`.
+pub fn write_reordered_text(
+    runs: &[TextRun],
+    document_count: u32,
+    ordinal_map: Option<&[u32]>,
+    output: &mut (impl Write + Send),
+) -> io::Result<()> {
+    let ordinal_map = ordinal_map.filter(|map| !map.iter().copied().eq(0..document_count));
     let input_tables = Vec::from_iter(runs.iter().map(|run| &run.fields[..]));
-    let (tables, field_maps) =
-        SectionTables::unite(runs.iter().map(|run| run.document_count).sum(), &input_tables);
+    let (tables, field_maps) = SectionTables::unite(document_count, &input_tables);
     let (mut shards, mut first_ordinal) = (BTreeMap::<usize, Vec<Records>>::new(), 0);
     for (run, field_map) in runs.iter().zip(&field_maps) {
         for &RunShard { number, offset, record_count } in &run.shards {
@@ -117,7 +128,7 @@ pub fn write_text(runs: &[TextRun], output: &mut (impl Write + Send)) -> io::Res
     });
     let build_shard = |number| {
         let mut writer = ShardWriter::new(&tables, number);
-        visit_sorted_terms(&shards[&number], |suffix, occurrences| {
+        visit_sorted_terms(&shards[&number], ordinal_map, |suffix, occurrences| {
             writer.add_term(suffix, occurrences)
         });
         writer.finish()

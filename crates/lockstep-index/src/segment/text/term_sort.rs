@@ -8,9 +8,10 @@ use std::hint::select_unpredictable;
 
 use lockstep_codec::encoding::prefetch_line;
 
-use super::Occurrence;
 use super::occurrence::convert_counts_to_offsets;
 use super::records::Records;
+use super::{Occurrence, sort_by_ordinal};
+use crate::OrdinalMap;
 use crate::parallel::yield_core;
 
 /// The cache fits in the level 2 cache of a core.
@@ -188,23 +189,44 @@ fn has_full_head(key: TermKey) -> bool {
     (key >> 32) as u8 != 0
 }
 
-fn scatter_records(inputs: &[Records], targets: Vec<u32>) -> Vec<Occurrence> {
+fn scatter_records(
+    inputs: &[Records],
+    targets: Vec<u32>,
+    map_ordinal: impl Fn(u32) -> u32,
+) -> Vec<Occurrence> {
     let (mut occurrences, mut index) = (vec![Occurrence::default(); targets.len()], 0);
     for records in inputs {
         records.visit_records(|_, _, occurrence| {
             if let Some(&later) = targets.get(index + PREFETCH_DISTANCE) {
                 prefetch_line(&occurrences, later as usize);
             }
-            occurrences[targets[index] as usize] = occurrence;
+            occurrences[targets[index] as usize] =
+                Occurrence { ordinal: map_ordinal(occurrence.ordinal), ..occurrence };
             index += 1;
         });
     }
     occurrences
 }
 
+/// Sorts the `occurrences` of one term, and returns those whose documents are not deleted.
+#[inline]
+fn restore_order(occurrences: &mut [Occurrence]) -> &[Occurrence] {
+    let mut length = 0;
+    for index in 0..occurrences.len() {
+        occurrences[length] = occurrences[index];
+        length += usize::from(occurrences[index].ordinal != OrdinalMap::DELETED);
+    }
+    sort_by_ordinal(&mut occurrences[..length]);
+    &occurrences[..length]
+}
+
 /// Calls `visit` with each suffix of `inputs` in order, and with its occurrences by ordinal. The
-/// inputs are in document order.
-pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8], &[Occurrence])) {
+/// inputs are in document order, unless `ordinal_map` replaces their ordinals.
+pub(super) fn visit_sorted_terms(
+    inputs: &[Records],
+    ordinal_map: Option<&[u32]>,
+    mut visit: impl FnMut(&[u8], &[Occurrence]),
+) {
     let record_count = inputs.iter().map(|records| records.record_count).sum();
     let (mut table, mut ids) = (TermTable::new(record_count), Vec::with_capacity(record_count));
     inputs.iter().for_each(|&records| table.intern_records(records, &mut ids));
@@ -223,7 +245,10 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
         let counter = &mut counters[*id as usize];
         *id = std::mem::replace(counter, *counter + 1);
     }
-    let occurrences = scatter_records(inputs, ids);
+    let mut occurrences = match ordinal_map {
+        Some(map) => scatter_records(inputs, ids, |ordinal| map[ordinal as usize]),
+        None => scatter_records(inputs, ids, std::convert::identity),
+    };
     let (mut start, mut suffix) = (0, Vec::new());
     for (index, (&key, end)) in keys.iter().zip(ends).enumerate() {
         table.prefetch_tails(&keys[index..]);
@@ -234,7 +259,13 @@ pub(super) fn visit_sorted_terms(inputs: &[Records], mut visit: impl FnMut(&[u8]
         if is_repeated {
             continue;
         }
-        let occurrences = &occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
+        let occurrences =
+            &mut occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
+        let occurrences =
+            if ordinal_map.is_some() { restore_order(occurrences) } else { occurrences };
+        if occurrences.is_empty() {
+            continue;
+        }
         let head =
             &key.to_be_bytes()[..size_of_val(&key) - get_head(key).trailing_zeros() as usize / 8];
         if has_full_head(key) {
@@ -276,7 +307,7 @@ mod tests {
             let (bytes, record_count) = (&writer.bytes[..], writer.record_count);
             let (records, mut actual) =
                 (Records { bytes, record_count, first_ordinal: 0, field_map: &[0] }, Vec::new());
-            visit_sorted_terms(&[records], |term, list| {
+            visit_sorted_terms(&[records], None, |term, list| {
                 actual.push((term.to_vec(), list.to_vec()))
             });
             assert_eq!(actual, Vec::from_iter(expected));

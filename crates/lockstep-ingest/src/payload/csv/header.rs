@@ -16,7 +16,7 @@ const TYPE_SUFFIXES: [(&str, ColumnType); 3] = [
 ];
 
 /// The decimal marks that the cells of a number column prove.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct DecimalMarks {
     pub has_point: bool,
     pub has_comma: bool,
@@ -158,6 +158,30 @@ impl CsvHeader {
             }
         }
         header
+    }
+
+    /// Whether `other`, which is this header after more rows, converts every row to the same document.
+    pub fn has_same_decimal_marks(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|header| {
+            // No rest pattern, so that the compiler points here when a field is added.
+            let Self {
+                delimiter: _,
+                skips_space: _,
+                columns,
+                names: _,
+                rules: _,
+                has_decimal_comma,
+                has_decimal_point,
+                has_text_decimal_comma,
+                has_digit_groups,
+                differs_in_version_2: _,
+            } = header;
+            (
+                [has_decimal_comma, has_decimal_point, has_text_decimal_comma, has_digit_groups],
+                Vec::from_iter(columns.iter().map(|column| column.decimal_marks)),
+            )
+        });
+        left == right
     }
 
     pub(super) fn clear_decimal_marks(&self) -> Self {

@@ -27,6 +27,14 @@ pub(crate) struct ColumnsBuilder<'a> {
     document_count: u32,
 }
 
+/// A [`ColumnsBuilder`] between two documents, without its settings.
+pub(super) struct SuspendedBuilder {
+    flattener: Flattener,
+    heap_bytes: usize,
+    table: TableBuilder,
+    document_count: u32,
+}
+
 struct BuildContext<'a> {
     settings: &'a Settings,
     heap_bytes: usize,
@@ -103,6 +111,18 @@ impl<'a> ColumnsBuilder<'a> {
         let mut builder = Self::new(settings);
         builder.context.has_exact_elements = false;
         builder
+    }
+
+    pub(super) fn suspend(self) -> SuspendedBuilder {
+        let Self { flattener, context, table, document_count } = self;
+        SuspendedBuilder { flattener, heap_bytes: context.heap_bytes, table, document_count }
+    }
+
+    /// `settings` have the columns of those with which `suspended` began.
+    pub(super) fn resume(suspended: SuspendedBuilder, settings: &'a Settings) -> Self {
+        let SuspendedBuilder { flattener, heap_bytes, table, document_count } = suspended;
+        let context = BuildContext { heap_bytes, ..Self::new(settings).context };
+        Self { flattener, context, table, document_count }
     }
 
     pub(super) fn get_settings(&self) -> &'a Settings {

@@ -22,7 +22,7 @@ const MAX_TASK_LENGTH: u32 = 1 << 19;
 /// A thread ends its chunk when its builder takes this much memory.
 pub(crate) const MAX_BUILDER_BYTES: usize = 48 << 20;
 /// Further chunks are encoded.
-const MAX_TABLE_BYTES: usize = 384 << 20;
+pub(super) const MAX_TABLE_BYTES: usize = 384 << 20;
 /// The tables of more documents would rarely fit.
 const MAX_TABLE_DOCUMENT_COUNT: u32 = 1 << 21;
 /// Further encoded chunks are files.

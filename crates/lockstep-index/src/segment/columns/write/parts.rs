@@ -12,12 +12,12 @@ use super::dictionary::ValueSource;
 use super::encode::{EncodedColumn, encode_column};
 use super::entries::EntrySource;
 use super::{ENTRIES_PER_YIELD, OrdinalTranslation, Output};
-use crate::Settings;
 use crate::columns::layout::{ColumnKind, FIRST_VALUE_CODE, SectionLayout, TableLayout};
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
 use crate::parallel::{map_in_parallel, sort_by_unique_key, yield_core};
 use crate::storage::FileStore;
+use crate::{OrdinalMap, Settings};
 
 /// A table or a column, and the translation of its ordinals.
 pub(super) type Part<'a, Builder> = (&'a Builder, OrdinalTranslation<'a>);
@@ -178,7 +178,10 @@ impl EntrySource for BuiltColumn<'_> {
                 yield_core();
                 for &(ordinal, code) in entries {
                     let code = code + offset * u32::from(code >= FIRST_VALUE_CODE);
-                    visit(translation.translate_ordinal(ordinal), code);
+                    match translation.translate_ordinal(ordinal) {
+                        OrdinalMap::DELETED => {}
+                        ordinal => visit(ordinal, code),
+                    }
                 }
             }
         }

@@ -1,0 +1,146 @@
+//! Prepares a large upload of documents while its bytes arrive, before the leader knows its task.
+//!
+//! The receiving node labels the upload with its operation, and each replica passes its own copy to
+//! the engine in steps. The later preparation of the payload continues from there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lockstep_payload::IncomingUpload;
+use lockstep_runtime::Priority;
+use lockstep_tasks::TaskOperation;
+use lockstep_types::encoding::{decode_tagged, encode_tagged};
+use lockstep_types::{Digest, IndexOperation, PrefixStatus, UploadPrefix};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{MIN_LARGE_TASK_BYTES, Preparer};
+use crate::replica::{ApplierPhase, count_tasks};
+
+/// A replica of an earlier release would begin after the others, and so be late with every feed.
+const MIN_PREFIX_CLUSTER_VERSION: u32 = 5;
+
+/// A step has a chunk for each of several threads, and ends soon after the task needs its result.
+const MIN_STEP_BYTES: u32 = MIN_LARGE_TASK_BYTES as u32;
+const MAX_STEP_BYTES: u64 = 64 << 20;
+
+/// The work on an upload is discarded if the bytes of its next step take this long to arrive,
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// or if no task has taken it this long after its first step.
+const MAX_PREFIX_AGE: Duration = Duration::from_secs(60);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The hash of a payload is unknown until its end, so the crashes in all steps count under this one.
+const PREFIX_CRASH_KEY: Digest = Digest([0; 32]);
+
+/// Returns the label of an upload that the replicas should prepare early. `declared_bytes` is 0 if unknown.
+pub(crate) fn create_upload_label(
+    operation: &TaskOperation,
+    declared_bytes: u64,
+    cluster_version: u32,
+) -> Option<Bytes> {
+    let TaskOperation::Index(operation @ IndexOperation::WriteDocuments { .. }) = operation else {
+        return None;
+    };
+    let is_small = (1..MIN_LARGE_TASK_BYTES).contains(&declared_bytes);
+    (!is_small && cluster_version >= MIN_PREFIX_CLUSTER_VERSION)
+        .then(|| encode_tagged(operation).into())
+}
+
+impl Preparer {
+    pub async fn run_prefix_preparations(self: Arc<Self>) {
+        if self.context.config.preparation_timeout.is_zero() {
+            return;
+        }
+        let mut uploads = self.context.payloads.subscribe_to_uploads();
+        let mut preparations = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = preparations.next() => {}
+                Some(upload) = uploads.recv() => preparations.push(self.prepare_upload(upload)),
+                else => return,
+            }
+        }
+    }
+
+    async fn prepare_upload(&self, upload: IncomingUpload) {
+        let mut first_step_at = None;
+        if self.run_steps(&upload, &mut first_step_at).await.is_some() {
+            while first_step_at.is_some_and(|time| time.elapsed() < MAX_PREFIX_AGE)
+                && !upload.is_released()
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        if first_step_at.is_some() {
+            let engine = self.context.engine.clone();
+            let discard = move || engine.discard_prefix(upload.id);
+            self.context.runtime.run_blocking(Priority::Foreground, discard).await;
+        }
+    }
+
+    /// Returns `Some` if the upload is complete, so that a task may take the result.
+    async fn run_steps(
+        &self,
+        upload: &IncomingUpload,
+        first_step_at: &mut Option<Instant>,
+    ) -> Option<()> {
+        let operation: IndexOperation = decode_tagged(&upload.label).ok()?;
+        let (mut offset, mut prepared_bytes, mut is_ended) = (0, 0, false);
+        while first_step_at.is_none_or(|time| time.elapsed() < MAX_PREFIX_AGE) {
+            let wait = upload.wait_for_bytes(offset, MIN_STEP_BYTES);
+            let size_bytes = timeout(STEP_TIMEOUT, wait).await.ok()??;
+            let is_needless = size_bytes == offset || size_bytes < MIN_LARGE_TASK_BYTES;
+            if upload.get_hash().is_some_and(|hash| is_needless || self.has_begun_task(hash)) {
+                return Some(());
+            }
+            offset = size_bytes.min(offset + MAX_STEP_BYTES);
+            if is_ended {
+                continue;
+            }
+            let prefix = UploadPrefix {
+                upload_id: upload.id,
+                operation: operation.clone(),
+                bytes: upload.map_prefix(offset).await?,
+                previous_bytes: prepared_bytes as usize,
+            };
+            let (started_at, status) = (Instant::now(), self.run_step(prefix).await);
+            if status == Some(PrefixStatus::Busy) {
+                offset = prepared_bytes;
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            first_step_at.get_or_insert(started_at);
+            (prepared_bytes, is_ended) = (offset, status? == PrefixStatus::Ended);
+        }
+        None
+    }
+
+    /// Returns `None` after a failure, and on a replica that is not applying tasks.
+    async fn run_step(&self, prefix: UploadPrefix) -> Option<PrefixStatus> {
+        if self.state.get_phase() != ApplierPhase::Applying {
+            return None;
+        }
+        let crashes = self.crashes.clone();
+        let step = self.context.call_engine(Priority::Foreground, move |engine| {
+            let prepare = || engine.prepare_prefix(&prefix);
+            crashes.run_attempt(PREFIX_CRASH_KEY, &prefix.operation, prepare).transpose()
+        });
+        step.await.inspect_err(|error| tracing::warn!(%error, "cannot prepare an upload")).ok()?
+    }
+
+    /// Whether this replica prepares the payload with `hash`, or its applier is about to index it.
+    fn has_begun_task(&self, hash: Digest) -> bool {
+        let applied_task_count = count_tasks(self.state.get_position());
+        let is_prepared = self.prepared_payloads.lock().iter().any(|(_, it)| it.hash == hash);
+        is_prepared
+            || self.context.consensus.read_state(|state| {
+                let mut tasks = state.get_replay_tasks_from(applied_task_count);
+                tasks.any(|task| task.payload.is_some_and(|payload| payload.hash == hash))
+            })
+    }
+}

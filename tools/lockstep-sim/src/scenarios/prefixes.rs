@@ -1,0 +1,73 @@
+//! Replicas prepare an upload while it arrives, and release that work however the upload ends.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use lockstep_types::{ApiError, ErrorCode};
+
+use super::client_operations::create_request;
+use super::{HOST_COUNT, run_scenario};
+use crate::simulation::Simulation;
+
+const PREFIX_BYTES: usize = 9 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Completion,
+    Failure,
+    Stall,
+}
+
+fn count_hosts_with_prefix(simulation: &Simulation) -> usize {
+    let has_prefix = |&host: &usize| {
+        let sizes = simulation.get_process(host).engine.list_prefix_sizes();
+        sizes.iter().any(|&size_bytes| size_bytes > 0)
+    };
+    (0..HOST_COUNT).filter(has_prefix).count()
+}
+
+fn run_upload(simulation: &mut Simulation, host: usize, ending: Ending) {
+    let (request, body) = simulation.record_request(create_request(), 1, PREFIX_BYTES + 100);
+    let (mut body, (sender, receiver)) = (body.unwrap(), mpsc::unbounded());
+    sender.unbounded_send(Ok(body.split_to(PREFIX_BYTES))).unwrap();
+    let response = simulation.submit_stream(host, request, receiver.boxed());
+    simulation.wait_until(|it| count_hosts_with_prefix(it) == HOST_COUNT);
+    match ending {
+        Ending::Failure => {
+            let error = ApiError::new(ErrorCode::MalformedPayload, "the last row is invalid");
+            sender.unbounded_send(Err(error)).unwrap();
+            simulation.wait_until(|it| count_hosts_with_prefix(it) == 0);
+            return;
+        }
+        Ending::Stall => {
+            simulation.run_steps(Duration::from_secs(6), |_| {});
+            assert_eq!(count_hosts_with_prefix(simulation), 0);
+        }
+        Ending::Completion => {}
+    }
+    sender.unbounded_send(Ok(body)).unwrap();
+    drop(sender);
+    assert!(simulation.wait_for_uid(&response).is_ok());
+    let expected_count = if ending == Ending::Stall { 0 } else { HOST_COUNT };
+    assert_eq!(count_hosts_with_prefix(simulation), expected_count);
+    simulation.run_steps(Duration::from_secs(10), |_| {});
+    assert_eq!(count_hosts_with_prefix(simulation), 0);
+}
+
+#[test]
+fn a_prefix_stays_until_its_task_is_registered() {
+    run_scenario(|simulation, _, followers| {
+        run_upload(simulation, followers[0], Ending::Completion)
+    });
+}
+
+#[test]
+fn the_prefix_of_a_failed_upload_is_discarded() {
+    run_scenario(|simulation, _, followers| run_upload(simulation, followers[0], Ending::Failure));
+}
+
+#[test]
+fn the_prefix_of_a_stalled_upload_is_discarded_and_the_write_still_succeeds() {
+    run_scenario(|simulation, _, followers| run_upload(simulation, followers[0], Ending::Stall));
+}
