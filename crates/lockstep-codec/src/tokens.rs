@@ -57,7 +57,9 @@ fn decode_with_width(
         visit_codes(batch, code_bits, |code| {
             let token = &tokens[usize::from(code)];
             // SAFETY: `TOKEN_BYTES` are reserved for each code of `batch`, and `length` advances by at most that.
-            unsafe { text.add(length).cast::<[u8; TOKEN_BYTES]>().write(*token) };
+            unsafe {
+                text.add(length).copy_from_nonoverlapping(token.as_ptr().cast(), TOKEN_BYTES)
+            };
             length += usize::from(token[TOKEN_BYTES - 1]).min(TOKEN_BYTES);
         });
         // SAFETY: `length` has advanced by at most the bytes that were written for each token.
