@@ -292,15 +292,8 @@ impl<'a> QueryPlan<'a, '_> {
     }
 
     /// Returns the hits at the positions `range` among the documents of `page`.
-    fn rank_page(
-        &self,
-        page: PageBuilder<'a, '_>,
-        range: Range<usize>,
-    ) -> Result<Ranking<'a>, ApiError> {
-        let (mut documents, page) =
-            (vec![Bitmap::new(); self.index.segments().len()], page.finish(range));
-        page.iter().for_each(|&(number, ordinal)| documents[number].add(ordinal));
-        self.rank_candidates(&documents, page.len())
+    fn rank_page(&self, page: PageBuilder<'a, '_>, range: Range<usize>) -> Ranking<'a> {
+        self.text.order_documents(self.request, &page.finish(range))
     }
 
     fn rank_matches(&self, range: Range<usize>) -> Result<QueryResult<'a>, ApiError> {
@@ -321,7 +314,7 @@ impl<'a> QueryPlan<'a, '_> {
             filters.push(filter);
         }
         let total_hits: u64 = matches.iter().map(MatchSet::count_documents).sum();
-        let rank = || {
+        let rank = || -> Result<_, ApiError> {
             if texts.is_none() && !matches.iter().all(MatchSet::has_documents) {
                 return Ok(self.rank_listing(range.clone())?.ranking.expect("a listing is ranked"));
             } else if texts.is_none() {
@@ -335,7 +328,7 @@ impl<'a> QueryPlan<'a, '_> {
                         });
                     }
                 }
-                return self.rank_page(page, range.clone());
+                return Ok(self.rank_page(page, range.clone()));
             }
             let filters = matches.iter().zip(filters).map(|(matches, filter)| match filter {
                 Some(filter) if matches.count_documents() > MAX_CONVERTED_MATCH_COUNT => {
@@ -389,7 +382,7 @@ impl<'a> QueryPlan<'a, '_> {
             page.add_documents(number, segment, |fields| matches.select_top(fields, count));
         }
         let (ranking, total_hits) =
-            (Some(self.rank_page(page, range)?), total_hits.min(self.max_total_hits));
+            (Some(self.rank_page(page, range)), total_hits.min(self.max_total_hits));
         Ok(QueryResult { ranking, total_hits, is_degraded: false, matches: Vec::new() })
     }
 

@@ -93,6 +93,15 @@ impl<'a> SharedText<'a> {
         self.search.rank(&PageRequest { hit_count, matches, ..create_page(request, filters) })
     }
 
+    /// See [`TextSearch::order_documents`].
+    pub fn order_documents(
+        &self,
+        request: &SearchRequest,
+        documents: &[(usize, u32)],
+    ) -> Ranking<'a> {
+        self.search.order_documents(&create_page(request, None), documents)
+    }
+
     /// Returns for each segment the matches among `filters` that reach the threshold of `request`.
     pub fn select_acceptable(
         &self,

@@ -223,6 +223,28 @@ impl<'a> TextSearch<'a> {
         })
     }
 
+    /// Ranks `documents`, each a segment number and an ordinal, under a text without terms. The
+    /// result has no total.
+    pub fn order_documents(
+        &self,
+        page: &PageRequest<'_>,
+        documents: &[(usize, u32)],
+    ) -> Ranking<'a> {
+        let scores = self.create_score_model(page);
+        let is_acceptable = page.score_threshold.is_none_or(|it| scores.get_score(0) >= it);
+        let collector = Collector::new(&scores.rules, 0, &|_| true);
+        let mut segments = Vec::from_iter(self.index.segments().iter().map(|_| None));
+        let create_hit = |&(number, ordinal): &(usize, u32)| {
+            let open_segment = || collector.open_segment(number, &self.index.segments()[number]);
+            let segment = segments[number].get_or_insert_with(open_segment);
+            collector.create_hit(segment, (0, ordinal), Vec::new())
+        };
+        let mut hits = Vec::from_iter(documents.iter().filter(|_| is_acceptable).map(create_hit));
+        hits.sort_unstable();
+        let degraded = self.is_degraded();
+        Ranking { hits, total_hits: 0, degraded, effects: Default::default(), scores }
+    }
+
     /// Counts first. If that lists all matches of a segment, ranking needs no second intersection.
     fn collect_matches(
         &self,

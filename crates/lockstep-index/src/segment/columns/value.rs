@@ -231,6 +231,8 @@ impl<'a> ColumnValue<'a> {
 pub(super) fn decode_text(bytes: &[u8]) -> &str {
     match bytes {
         [] => EMPTY_TEXT,
+        // SAFETY: ASCII is UTF-8. This test is inlined, and much faster for a short text.
+        bytes if bytes.is_ascii() => unsafe { str::from_utf8_unchecked(bytes) },
         bytes => str::from_utf8(bytes).expect("the text of a column value is UTF-8"),
     }
 }

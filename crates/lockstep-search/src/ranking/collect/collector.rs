@@ -197,21 +197,8 @@ impl<'a, 'r> Collector<'a, 'r> {
             selections[segment.index].add_ordinals(&[ordinal]);
             return true;
         }
-        let mut sort_keys = std::mem::take(&mut self.sort_keys);
-        sort_keys.clear();
-        for (rule, field) in self.rules.sort_rules.iter().zip(&segment.sort_fields) {
-            sort_keys.push((
-                cost >> rule.shift,
-                field.get_sort_key(ordinal, rule.criterion.get_direction()),
-            ));
-        }
-        let mut hit = RankedHit {
-            sort_keys,
-            cost,
-            sequence: segment.view.get_sequence(ordinal),
-            segment: segment.index,
-            ordinal,
-        };
+        let sort_keys = std::mem::take(&mut self.sort_keys);
+        let mut hit = self.create_hit(segment, (cost, ordinal), sort_keys);
         let is_accepted = self.get_last_hit().is_none_or(|last| hit < *last)
             && self.accepted.insert((segment.index, ordinal));
         if is_accepted && self.hits.len() < self.capacity {
@@ -223,6 +210,24 @@ impl<'a, 'r> Collector<'a, 'r> {
         }
         self.sort_keys = hit.sort_keys;
         is_accepted
+    }
+
+    /// The hit reuses the allocation of `sort_keys`.
+    #[inline]
+    pub fn create_hit(
+        &self,
+        segment: &SortedSegment<'a>,
+        (cost, ordinal): (Cost, u32),
+        mut sort_keys: Vec<(Cost, SortKey<'a>)>,
+    ) -> RankedHit<'a> {
+        sort_keys.clear();
+        sort_keys.reserve_exact(segment.sort_fields.len());
+        for (rule, field) in self.rules.sort_rules.iter().zip(&segment.sort_fields) {
+            let key = field.get_sort_key(ordinal, rule.criterion.get_direction());
+            sort_keys.push((cost >> rule.shift, key));
+        }
+        let sequence = segment.view.get_sequence(ordinal);
+        RankedHit { sort_keys, cost, sequence, segment: segment.index, ordinal }
     }
 
     pub fn into_selections(self) -> Vec<Bitmap> {
