@@ -53,3 +53,19 @@ The variants were switched within one process, in a build without profile-guided
 The idle machine's rounds were few, and equivalent variants differ there by up to 4%. On it the order alone gave 0.973 with 64 connections, and 0.977 for the browsing mix.
 
 The wrong guess was that the bound of 0.79 was within reach. Its runs had 12-600 similar searches. A window of 8 ms gives runs of 6 of a kind and 2 of an index.
+
+## Above the capacity
+
+**Why 6be9750c seemed to refuse more than 0.4.0.** Admission and the executor were the same in both. Release builds of 0.4.0 and 8640173b served 2 million documents on 3 cores,
+alternately, to an open-loop replay client. The machine's speed varied between the rounds.
+
+| Searches served a second, three rounds | 0.4.0 | 8640173b |
+| --- | --- | --- |
+| Closed loop | 18,320, 25,371, 27,221 | 20,554, 27,491, 27,604 |
+| 26,000 offered | 16,339, 24,567, 26,003 | 13,574, 24,493, 26,201 |
+| 34,000 offered | 17,433, 24,809, 24,482 | 22,553, 23,863, 22,129 |
+
+No difference is established. Refusals are the offered rate less the capacity, so they magnify any noise: at 26,000, a capacity 7% lower turns 0-94 of them into 2,900-3,000.
+
+**A wrong guess:** that refusals shrink the queue until batches are small, so that an overloaded node has less capacity. A floor for its limit, of the searches that start in 5 or 10 ms, was switched
+every 0.5 s at 1.3 times the capacity. It served 13,760-13,780 and 13,510-13,890 a second, against 13,470-13,700 without it, and was removed. Idle cores already restore the limit.

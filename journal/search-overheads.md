@@ -144,3 +144,34 @@ index sizes and the cache of 60 million in 40. Each run had 40,000-50,000 untime
 
 The wrong guess was that larger indexes would show one dominant cost. With vector kernels the profile is flat at this size too: the largest function, the
 gather of rows, has 9%, and runs at the core's memory bandwidth.
+
+## A third look
+
+18 million documents in 10 indexes of up to 5.6 million, after 740 update tasks, on a busy AMD EPYC (Zen 5) with the files in huge pages. The builds have no
+profile-guided optimization. The engine took 223 µs with a third of the memory budget, and 29% of a saturated node's time was outside it.
+
+| Kind | Share of the searches | Mean; median, µs |
+| --- | --- | --- |
+| Complete and unknown part numbers; partial ones | 18%; 7% | 55; 46, and 91; 75 |
+| Prefixes; typos; text with a vehicle | 25%; 8%; 15% | 238; 196, and 286; 228, and 215; 184 |
+| Text with facets | 7% | 457; 335 |
+| Vehicle pages; category pages | 15%; 5% | 280; 237, and 347; 311 |
+
+The medians are near the means, so the cost is fixed for each search and is no tail of long lists. Lookups and the query's analysis have 17%, the first 20 matches 6%, the
+count to 1,000 10%, top-k 11%, rows and facets 21%, and hits 13%. Only 10-21% of the texts repeat among 900,000 searches, apart from category names with a vehicle.
+
+| Change | Gain by itself |
+| --- | --- |
+| [Similar searches run together](search-affinity.md), and one worker keeps the HTTP batches | See there |
+| A token is copied with one 16-byte store. The compiler had split it in three, to reuse the length byte | Decoding fell from 3.1-3.7% of the engine's samples to 2.3-2.7%, in four runs of each build |
+| A page without text is ranked once, instead of being selected again from bitmaps. ASCII facet values skip the general UTF-8 check | 0.96 of the browsing mix (0.92-0.99 in six pairs that shared a core), with equal responses. The two were not separated. With the row above, 0.99 of the reference mix (0.96-1.02) |
+
+| Tried and removed | Result |
+| --- | --- |
+| Dense bitmap probes prefetch 96 cache lines ahead, instead of 96 documents | 5.5% of the samples either way, and 6.1-6.8% against 5.6-6.4% with AVX2. The guess was that the stalls of the gather were latency; they are bandwidth |
+| Vector probes also prefetch the next chunk of the list | 3.7% against 3.8% |
+| Eight token loads before their stores, in a model with 40 dictionaries | 1.18 against 1.37 ns a token, or 0.3% of a search. Not built |
+
+**What stands in the way.** No function has 4%. A token costs 3.7 ns with its prefetch, and 3.4 in the model when the dictionaries are in memory. The bitmap probes and the row
+gathers also run at the core's bandwidth. The largest parts outside the engine are the kernel's send, 6-7%, and parsing the request, 2.5%. Two checks for modified files take 0.7%.
+Answers must stay identical, which rules out the one large saving, an estimated total.
