@@ -67,10 +67,7 @@ impl Validation {
                 idle_readers.extend(checks.try_collect::<Vec<_>>().await?);
                 return self.finish_payload(idle_readers);
             };
-            let split = move || {
-                let records = self.validator.split_chunks(&group, create_visitor(&mut self.reader));
-                records.map(|records| (self, records))
-            };
+            let split = move || self.validator.split_chunks(&group).map(|records| (self, records));
             match runtime.run_blocking(Priority::Bulk, split).await {
                 Ok((validation, records)) => {
                     self = validation;

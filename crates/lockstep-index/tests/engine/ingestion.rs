@@ -24,7 +24,7 @@ fn validate_in_chunks(
     };
     let result = validate(PayloadValidator::push_chunk);
     assert_eq!(
-        validate(|validator, chunk| validator.split_chunks(&[chunk], |_| {})?.check_records()),
+        validate(|validator, chunk| validator.split_chunks(&[chunk])?.check_records()),
         result
     );
     result

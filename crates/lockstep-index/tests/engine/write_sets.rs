@@ -35,7 +35,7 @@ fn upload_payload(engine: &TestEngine, task: &Task, limit_bytes: u64) -> Option<
     validator.visit_chunk(head, |it| reader.add_document(it)).unwrap();
     let mut fork = reader.fork_reader();
     for chunk in tail.chunks(37) {
-        let records = validator.split_chunks(&[chunk], |it| reader.add_document(it)).unwrap();
+        let records = validator.split_chunks(&[chunk]).unwrap();
         records.visit_records(|it| fork.add_document(it)).unwrap();
     }
     validator.visit_last_documents(|it| reader.add_document(it)).unwrap();

@@ -1,6 +1,8 @@
 //! Validation of a payload while it is uploaded.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_codec::parallel::yield_periodically;
 use lockstep_types::{ApiError, DocumentFormat};
@@ -9,6 +11,7 @@ use super::{
     CsvConverter, CsvHeader, CsvRules, RecordConverter, Splitter, TextPosition, WriteContext,
     check_payload_limits, create_malformed_error,
 };
+use crate::document::SyntaxError;
 
 /// Checks the syntax and limits of a document payload, in memory bounded by the document size
 /// limit plus one chunk. It cannot be used after an error.
@@ -18,13 +21,15 @@ use super::{
 pub struct PayloadValidator {
     format: DocumentFormat,
     splitter: Splitter,
+    /// A copy for other threads. No row changes the header of a payload that is being uploaded.
+    shared_header: Option<Arc<CsvHeader>>,
     converter: RecordConverter,
     pending: Vec<u8>,
     pending_position: TextPosition,
     /// An incomplete record is scanned again only after it doubles, which keeps the time linear.
     rescan_threshold_bytes: usize,
     input_bytes: u64,
-    json_bytes: u64,
+    json_bytes: JsonSize,
     document_count: u64,
 }
 
@@ -43,12 +48,53 @@ impl StreamedDocument<'_> {
     }
 }
 
-/// Complete JSON records whose content is yet to be checked.
+/// Complete records whose content is yet to be checked.
 pub struct UncheckedRecords {
     format: DocumentFormat,
     bytes: Vec<u8>,
     position: TextPosition,
     records: Vec<Range<usize>>,
+    csv_header: Option<Arc<CsvHeader>>,
+    json_bytes: JsonSize,
+}
+
+/// The size of the converted documents. A CSV row can be far shorter than its document.
+#[derive(Default)]
+struct JsonSize {
+    /// Of the whole payload, without `local_bytes` of any thread.
+    shared_bytes: Arc<AtomicU64>,
+    local_bytes: u64,
+}
+
+impl JsonSize {
+    /// Keeps the threads from contending for `shared_bytes`.
+    const MAX_LOCAL_BYTES: u64 = 1 << 20;
+
+    fn add_bytes(&mut self, size_bytes: usize) -> Result<(), ApiError> {
+        self.local_bytes += size_bytes as u64;
+        if self.local_bytes < Self::MAX_LOCAL_BYTES { Ok(()) } else { self.check_total() }
+    }
+
+    fn check_total(&mut self) -> Result<(), ApiError> {
+        let size_bytes = std::mem::take(&mut self.local_bytes);
+        check_payload_limits(self.shared_bytes.fetch_add(size_bytes, Relaxed) + size_bytes, 0)
+    }
+}
+
+impl RecordConverter {
+    fn convert_streamed_record<'a>(
+        &'a mut self,
+        bytes: &'a [u8],
+        record: Range<usize>,
+        csv_header: Option<&'a CsvHeader>,
+    ) -> Result<StreamedDocument<'a>, SyntaxError> {
+        let Some(header) = csv_header else {
+            let json = self.convert_record(bytes, record, None)?;
+            return Ok(StreamedDocument { json, csv_row: None });
+        };
+        self.convert_record(bytes, record, csv_header)?;
+        Ok(StreamedDocument { json: self.csv.get_document(), csv_row: Some((&self.csv, header)) })
+    }
 }
 
 impl UncheckedRecords {
@@ -57,17 +103,21 @@ impl UncheckedRecords {
     }
 
     /// Like [`Self::check_records`], and passes each valid document to `visit`.
-    pub fn visit_records(self, mut visit: impl FnMut(StreamedDocument)) -> Result<(), ApiError> {
+    pub fn visit_records(
+        mut self,
+        mut visit: impl FnMut(StreamedDocument),
+    ) -> Result<(), ApiError> {
         let mut converter = RecordConverter::default();
         converter.set_format(self.format);
         for (index, record) in self.records.into_iter().enumerate() {
             yield_periodically(index);
-            let json = converter
-                .convert_record(&self.bytes, record, None)
+            let document = converter
+                .convert_streamed_record(&self.bytes, record, self.csv_header.as_deref())
                 .map_err(|error| self.position.describe_error(self.format, &self.bytes, error))?;
-            visit(StreamedDocument { json, csv_row: None });
+            self.json_bytes.add_bytes(document.json.len())?;
+            visit(document);
         }
-        Ok(())
+        self.json_bytes.check_total()
     }
 }
 
@@ -80,12 +130,13 @@ impl PayloadValidator {
         Self {
             format,
             splitter: Splitter::create_for_admission(format, CsvRules::NEWEST, write),
+            shared_header: None,
             converter: RecordConverter::default(),
             pending: Vec::new(),
             pending_position: TextPosition::default(),
             rescan_threshold_bytes: 0,
             input_bytes: 0,
-            json_bytes: 0,
+            json_bytes: JsonSize::default(),
             document_count: 0,
         }
     }
@@ -104,27 +155,31 @@ impl PayloadValidator {
         if self.append_chunks(&[chunk])? { self.validate_pending(false, visit) } else { Ok(()) }
     }
 
-    /// Like [`Self::visit_chunk`], but leaves most of the work on JSON to the result, which another
+    /// Like [`Self::push_chunk`], but leaves the conversion of the records to the result, which another
     /// thread can check. Its error precedes those of later calls.
     pub fn split_chunks(
         &mut self,
         chunks: &[impl AsRef<[u8]>],
-        visit: impl FnMut(StreamedDocument),
     ) -> Result<UncheckedRecords, ApiError> {
         let (format, position) = (self.format, self.pending_position);
-        let mut result =
-            UncheckedRecords { format, bytes: Vec::new(), position, records: Vec::new() };
+        let shared_bytes = self.json_bytes.shared_bytes.clone();
+        let mut result = UncheckedRecords {
+            format,
+            bytes: Vec::new(),
+            position,
+            records: Vec::new(),
+            csv_header: None,
+            json_bytes: JsonSize { shared_bytes, local_bytes: 0 },
+        };
         if !self.append_chunks(chunks)? {
             return Ok(result);
-        } else if format.is_csv() {
-            return self.validate_pending(false, visit).map(|()| result);
         }
         let (bytes, mut offset) = (std::mem::take(&mut self.pending), 0);
-        // Canonical JSON is no longer than its input, whose size is checked.
         let mut split_records = || {
             while let Some(record) = (self.splitter.find_record(&bytes, &mut offset, false))
                 .map_err(|error| position.describe_error(format, &bytes, error))?
             {
+                yield_periodically(result.records.len());
                 result.records.push(record);
                 self.document_count += 1;
                 check_payload_limits(0, self.document_count)?;
@@ -132,7 +187,10 @@ impl PayloadValidator {
             Ok(())
         };
         let split_result = split_records();
-        result.bytes = bytes;
+        if self.shared_header.is_none() {
+            self.shared_header = self.splitter.get_csv_header().cloned().map(Arc::new);
+        }
+        (result.bytes, result.csv_header) = (bytes, self.shared_header.clone());
         if let Err(error) = split_result {
             return result.check_records().and(Err(error));
         }
@@ -182,24 +240,37 @@ impl PayloadValidator {
         while let Some(record) =
             self.splitter.find_record(bytes, &mut offset, is_last).map_err(describe_error)?
         {
-            let header = self.splitter.get_csv_header();
-            let json =
-                self.converter.convert_record(bytes, record, header).map_err(describe_error)?;
-            self.json_bytes += json.len() as u64;
-            visit(match header {
-                Some(header) => {
-                    let csv = &self.converter.csv;
-                    StreamedDocument { json: csv.get_document(), csv_row: Some((csv, header)) }
-                }
-                None => StreamedDocument { json, csv_row: None },
-            });
+            let document = (self.converter)
+                .convert_streamed_record(bytes, record, self.splitter.get_csv_header())
+                .map_err(describe_error)?;
+            self.json_bytes.add_bytes(document.json.len())?;
+            visit(document);
             yield_periodically(self.document_count as usize);
             self.document_count += 1;
-            check_payload_limits(self.json_bytes, self.document_count)?;
+            check_payload_limits(0, self.document_count)?;
         }
         self.pending_position = self.pending_position.advance_over(&bytes[..offset]);
         self.pending.drain(..offset);
         self.rescan_threshold_bytes = self.pending.len() * 2;
-        Ok(())
+        self.json_bytes.check_total()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_types::ErrorCode;
+
+    use super::*;
+    use crate::limits::MAX_PAYLOAD_BYTES;
+
+    #[test]
+    fn the_rows_of_all_threads_count_toward_the_size_limit() {
+        let mut validator = PayloadValidator::new(DocumentFormat::Csv { delimiter: None });
+        validator.push_chunk(b"id\n").unwrap();
+        let document_bytes = r#"{"id":"1"}"#.len() as u64;
+        validator.json_bytes.shared_bytes.store(MAX_PAYLOAD_BYTES - 2 * document_bytes, Relaxed);
+        let jobs = [b"1\n", b"2\n", b"3\n"].map(|row| validator.split_chunks(&[row]).unwrap());
+        let results = jobs.map(|records| records.check_records().map_err(|error| error.code));
+        assert_eq!(results, [Ok(()), Ok(()), Err(ErrorCode::PayloadTooLarge)]);
     }
 }
