@@ -153,12 +153,21 @@ impl WriteSetReader {
         }
     }
 
+    /// A document without a valid id or version fails its task, which must not delay other writes.
     pub fn add_document(&mut self, document: StreamedDocument) {
-        if self.runs.is_some() {
-            match self.read_entry(document) {
-                Some(entry) => self.add_entry(entry),
-                None => self.runs = None,
-            }
+        if self.runs.is_some() && self.primary_key.is_none() {
+            self.primary_key = infer_primary_key(document.json).ok();
+        }
+        let is_final = |name: &&str| !document.has_provisional_value(name);
+        let (Some(primary_key), Some(_)) =
+            (self.primary_key.as_deref().filter(is_final), &self.runs)
+        else {
+            return self.runs = None;
+        };
+        let attribute = self.rules.version_attribute.as_deref().filter(is_final);
+        let read_entry = |name| self.entry_reader.read_entry(document.json, primary_key, name);
+        if let Ok(entry) = read_entry(attribute).or_else(|_| read_entry(None)) {
+            self.add_entry(entry);
         }
     }
 
@@ -170,16 +179,6 @@ impl WriteSetReader {
             }
             Err(_) => self.runs = None,
         }
-    }
-
-    fn read_entry(&mut self, document: StreamedDocument) -> Option<WriteSetEntry> {
-        if self.primary_key.is_none() {
-            self.primary_key = Some(infer_primary_key(document.json).ok()?);
-        }
-        let is_final = |name: &&str| !document.has_provisional_value(name);
-        let primary_key = self.primary_key.as_deref().filter(is_final)?;
-        let attribute = self.rules.version_attribute.as_deref().filter(is_final);
-        self.entry_reader.read_entry(document.json, primary_key, attribute).ok()
     }
 
     fn add_entry(&mut self, entry: WriteSetEntry) {

@@ -62,7 +62,6 @@ fn list_tasks() -> Vec<Task> {
     let payloads = [
         (DocumentFormat::Json, format!("\u{feff}[{}]", rows.join(","))),
         (DocumentFormat::Ndjson, rows.join("\r\n")),
-        (DocumentFormat::Ndjson, rows.join("\n") + r#"{"id":"a#b"}"#),
         (CSV, format!("id;sku;v;price:number\r\n{cells}")),
         (CSV, format!("id:number;sku;v:number;price:number\r\n{cells}")),
     ];
@@ -96,7 +95,20 @@ fn an_upload_has_the_write_set_of_its_payload() {
             }
         }
     }
-    assert!(known_count > 80, "only {known_count} write sets are known");
+    assert!(known_count > 70, "only {known_count} write sets are known");
+}
+
+#[test]
+fn an_invalid_row_makes_no_other_id_conflict() {
+    let engine = TestEngine::new();
+    engine.apply_task(Task::update_settings(json!({"versionAttribute": "v"})));
+    let rows = r#"[{"id":1,"v":1},{"id":"a#b","v":1},{"v":1},{"id":2,"v":"soon"},{"id":3,"v":1}]"#;
+    let feed = create_write(DocumentFormat::Json, Some("id"), rows);
+    let set = upload_payload(&engine, &feed, u64::MAX).unwrap();
+    for id in 1..=4 {
+        let change = Task::update_documents(json!({"id": id, "v": 1}));
+        assert_eq!(set.conflicts_with(&read_stored_payload(&engine, &change).unwrap()), id < 4);
+    }
 }
 
 /// Only the last row shows that `1.500` is 1500.
