@@ -25,7 +25,8 @@ batches. Three choices inside it:
   overlaps their own. Listing each write that meets a listed one would sustain itself above about 500
   writes a second, because every listed write lives for a Raft round.
 - **Ids are read lazily**, on the leader, once a second write meets a slow one. Reading them for every
-  feed would move the same wait to an earlier moment and cost a parse of each feed.
+  feed would move the same wait to an earlier moment and cost a parse of each feed. Those of a large
+  write now [come from its upload](upload-ids.md), which is parsed anyway.
 - **Waiters are released together.** Registering each only after its predecessor is applied would
   limit a busy id to one write for each Raft round, and the queue would never drain above that rate.
   So a `RegisterTask` names the last queued write in flight, and is fenced while that is still queued.

@@ -30,5 +30,8 @@ That node cannot know whether there is a later write. Refusing at once does not 
 for every refusal without a majority would, which would end the automatic retry of all writes in each lost election, and change the promised 503. That
 is a trade-off, and it was not built. `retry_of_no_quorum_reverts_no_later_price` is expected to fail.
 
+Remembering a hash of each refused write, with its arrival, would catch only a retry that returns to the same node. A load balancer sends it to another, which has
+heard nothing from the first. There it has the bytes of a new write of the old price, which must be accepted.
+
 The same tester found that a dump import ended at a 409 after a pause, although it was the only writer. It now repeats such a write if no other
 client has a task on that index. The first version of that retried at once, and spent all attempts within the 100 ms after the pause. It now waits 200 ms.
