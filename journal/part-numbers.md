@@ -109,6 +109,14 @@ of a loaded machine. Pages without text, which did not change, gave 1.01-1.05. E
 | No part number for only some of the query's numbers, and one word at a time. For a short end, read few candidates | 1.32; 2.03 | 0.97; 1.04 | 1.00; 1.05 |
 | **No such reading for eight characters in a part's own spelling** | 1.11; 1.15 | 1.04; 1.09 | 1.01; 1.02 |
 
+Through HTTP, a server with the third version took 5-8% more CPU time per search of the reference mix in 11 runs, seven of them with both servers on one core.
+But it also took 4-7% more for pages without text in eight of nine runs, and 8% less in one. The profile of those pages has 0.1% more in planning, and the rest
+is spread over unchanged functions. Both were incremental builds without LTO, so about 1-2% is attributed to the rules. No release build was measured.
+
+nDCG@10 on WANDS is unchanged: 0.741 and 0.743. Of 8,158 generated requests on WANDS and the two parts lists, 493 differ from release 0.4.0, and none lost the part
+that it was cut from. Samples of each group showed only these rules: the order after one or two last letters, more hits after a complete number or a short end, fewer for `2.0`,
+and `PRO3+` before `PRO3`. Equal numbers that also have the query in their title can change places, because its length now breaks their tie.
+
 **Wrong guesses.**
 
 - The groups of a number were expected to be rare words. Under default settings they are vehicle ids and stock levels, and `0 145 677 812` got hits of other parts.

@@ -38,3 +38,4 @@ An unfinished year or model needed [a further fix](unfinished-vehicle.md).
 
 - An element with its own `year` and no bounds matches every year. `Expression::Range` needs a third path, which 0.4.0 shards cannot decode, so the
   fix needs a new variant from cluster version 5 on, and that path in `RangeBounds` for facets.
+  A second range from `year` to `year` needs no new variant, and was rejected: a display text such as `"2010-2020"` beside the bounds would then match no year.
