@@ -7,7 +7,7 @@ once, took the heap past 4 GiB. Every replica prepares the same tasks, so all of
 the memory budget never waits. The leader serialized only the writes of one index.
 
 **Fix.** [The leader admits](../preparation-admission.md) preparations by their input, which for a reindex is its index. The engine also
-runs one large reindex at a time. The same rule bounds feeds below 32 MiB, of which any number ran at once.
+runs one large reindex at a time. The tester's run then peaked at 616 MiB.
 
 **Tests.** `replicas_apply_a_bulk_reindex_before_they_prepare_the_next` in the simulator, and
 `only_a_reindex_has_its_index_as_input_and_one_runs_at_a_time` on the engine.

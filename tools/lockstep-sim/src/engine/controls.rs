@@ -39,6 +39,11 @@ impl ModelEngine {
         self.state.lock().prefix_sizes.values().copied().collect()
     }
 
+    #[cfg(test)]
+    pub fn list_prefix_upload_ids(&self) -> Vec<u128> {
+        self.state.lock().prefix_sizes.keys().copied().collect()
+    }
+
     pub fn set_read_fault(&self, fault: Option<ReadFault>) {
         self.state.lock().read_fault = fault;
     }

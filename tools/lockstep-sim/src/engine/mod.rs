@@ -271,7 +271,11 @@ impl IndexEngine for ModelEngine {
 
     fn prepare_prefix(&self, prefix: &UploadPrefix) -> Result<PrefixStatus, EngineError> {
         let size_bytes = (*prefix.bytes).as_ref().len();
-        let previous_bytes = self.state.lock().prefix_sizes.insert(prefix.upload_id, size_bytes);
+        let sizes = &mut self.state.lock().prefix_sizes;
+        if sizes.keys().any(|id| *id != prefix.upload_id) {
+            return Ok(PrefixStatus::Busy);
+        }
+        let previous_bytes = sizes.insert(prefix.upload_id, size_bytes);
         assert_eq!(previous_bytes.unwrap_or(0), prefix.previous_bytes);
         Ok(PrefixStatus::Extended)
     }

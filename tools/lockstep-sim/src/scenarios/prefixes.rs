@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
+use lockstep_cluster::ClusterConfig;
 use lockstep_types::{ApiError, ErrorCode};
 
 use super::client_operations::create_request;
@@ -70,4 +71,34 @@ fn the_prefix_of_a_failed_upload_is_discarded() {
 #[test]
 fn the_prefix_of_a_stalled_upload_is_discarded_and_the_write_still_succeeds() {
     run_scenario(|simulation, _, followers| run_upload(simulation, followers[0], Ending::Stall));
+}
+
+#[test]
+fn every_replica_prepares_the_same_one_of_concurrent_uploads() {
+    run_scenario(|simulation, _, followers| {
+        let _senders = Vec::from_iter(followers[..2].iter().map(|&host| {
+            let (request, body) = simulation.record_request(create_request(), 1, PREFIX_BYTES);
+            let (sender, receiver) = mpsc::unbounded();
+            sender.unbounded_send(Ok(body.unwrap())).unwrap();
+            simulation.submit_stream(host, request, receiver.boxed());
+            sender
+        }));
+        simulation.wait_until(|it| count_hosts_with_prefix(it) == HOST_COUNT);
+        let list_ids = |host| simulation.get_process(host).engine.list_prefix_upload_ids();
+        let ids = Vec::from_iter((0..HOST_COUNT).map(list_ids));
+        assert!(ids.iter().all(|it| *it == ids[0]), "{ids:?}");
+    });
+}
+
+#[test]
+fn a_node_with_a_small_memory_budget_prepares_no_prefix() {
+    let configure = |config: &mut ClusterConfig| config.replica.memory_budget_bytes = 512 << 20;
+    super::run_configured_cluster(HOST_COUNT, configure, |simulation, leader, _| {
+        let (request, body) = simulation.record_request(create_request(), 1, PREFIX_BYTES);
+        let (sender, receiver) = mpsc::unbounded();
+        sender.unbounded_send(Ok(body.unwrap())).unwrap();
+        simulation.submit_stream(leader, request, receiver.boxed());
+        simulation
+            .run_steps(Duration::from_secs(2), |it| assert_eq!(count_hosts_with_prefix(it), 0));
+    });
 }

@@ -45,7 +45,7 @@ impl Queue {
 /// Each shard has its own queues, which are served in order of arrival.
 pub(super) struct PreparationQueues {
     /// The input that the preparations of one queue have together. A larger one runs alone.
-    capacity_bytes: u64,
+    pub capacity_bytes: u64,
     semaphores: Mutex<BTreeMap<(ShardId, Queue), Arc<Semaphore>>>,
 }
 

@@ -3,6 +3,7 @@
 //! The receiving node labels the upload with its operation, and each replica passes its own copy to
 //! the engine in steps. The later preparation of the payload continues from there.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use lockstep_payload::IncomingUpload;
 use lockstep_runtime::Priority;
 use lockstep_tasks::TaskOperation;
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
-use lockstep_types::{Digest, IndexOperation, PrefixStatus, UploadPrefix};
+use lockstep_types::{Digest, IndexOperation, PrefixStatus, TimestampMicros, UploadPrefix};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{MIN_LARGE_TASK_BYTES, Preparer};
@@ -36,40 +39,63 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The hash of a payload is unknown until its end, so the crashes in all steps count under this one.
 const PREFIX_CRASH_KEY: Digest = Digest([0; 32]);
 
+#[derive(Serialize, Deserialize)]
+struct UploadLabel {
+    operation: IndexOperation,
+    /// On the clock of the receiving node.
+    started_at: TimestampMicros,
+}
+
+/// The start time and the id of each upload that waits for its first step. The engine prepares one at a
+/// time, and every replica gives it the first of these. A replica that chose another upload than the
+/// majority would be far from finished when that one's task is registered, and its applier would stall.
+type WaitingUploads = Mutex<BTreeSet<(TimestampMicros, u128)>>;
+
 /// Returns the label of an upload that the replicas should prepare early. `declared_bytes` is 0 if unknown.
 pub(crate) fn create_upload_label(
     operation: &TaskOperation,
     declared_bytes: u64,
     cluster_version: u32,
+    started_at: TimestampMicros,
 ) -> Option<Bytes> {
     let TaskOperation::Index(operation @ IndexOperation::WriteDocuments { .. }) = operation else {
         return None;
     };
     let is_small = (1..MIN_LARGE_TASK_BYTES).contains(&declared_bytes);
     (!is_small && cluster_version >= MIN_PREFIX_CLUSTER_VERSION)
-        .then(|| encode_tagged(operation).into())
+        .then(|| encode_tagged(&UploadLabel { operation: operation.clone(), started_at }).into())
 }
 
 impl Preparer {
     pub async fn run_prefix_preparations(self: Arc<Self>) {
-        if self.context.config.preparation_timeout.is_zero() {
+        // An early preparation runs beside the admitted ones, which can fill a small memory budget.
+        if self.context.config.preparation_timeout.is_zero()
+            || self.queues.capacity_bytes < MIN_STEP_BYTES.into()
+        {
             return;
         }
         let mut uploads = self.context.payloads.subscribe_to_uploads();
+        let waiting = WaitingUploads::default();
         let mut preparations = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(()) = preparations.next() => {}
-                Some(upload) = uploads.recv() => preparations.push(self.prepare_upload(upload)),
+                Some(upload) = uploads.recv() => preparations.push(self.prepare_upload(upload, &waiting)),
                 else => return,
             }
         }
     }
 
-    async fn prepare_upload(&self, upload: IncomingUpload) {
+    async fn prepare_upload(&self, upload: IncomingUpload, waiting: &WaitingUploads) {
+        let Ok(label) = decode_tagged::<UploadLabel>(&upload.label) else { return };
+        waiting.lock().insert((label.started_at, upload.id));
+        // The announcement of an earlier upload may still be on its way.
+        sleep(POLL_INTERVAL).await;
         let mut first_step_at = None;
-        if self.run_steps(&upload, &mut first_step_at).await.is_some() {
+        let result = self.run_steps(&upload, &label, waiting, &mut first_step_at).await;
+        waiting.lock().remove(&(label.started_at, upload.id));
+        if result.is_some() {
             while first_step_at.is_some_and(|time| time.elapsed() < MAX_PREFIX_AGE)
                 && !upload.is_released()
             {
@@ -87,9 +113,11 @@ impl Preparer {
     async fn run_steps(
         &self,
         upload: &IncomingUpload,
+        label: &UploadLabel,
+        waiting: &WaitingUploads,
         first_step_at: &mut Option<Instant>,
     ) -> Option<()> {
-        let operation: IndexOperation = decode_tagged(&upload.label).ok()?;
+        let waiting_key = (label.started_at, upload.id);
         let (mut offset, mut prepared_bytes, mut is_ended) = (0, 0, false);
         while first_step_at.is_none_or(|time| time.elapsed() < MAX_PREFIX_AGE) {
             let wait = upload.wait_for_bytes(offset, MIN_STEP_BYTES);
@@ -98,13 +126,17 @@ impl Preparer {
             if upload.get_hash().is_some_and(|hash| is_needless || self.has_begun_task(hash)) {
                 return Some(());
             }
+            if first_step_at.is_none() && waiting.lock().first() != Some(&waiting_key) {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
             offset = size_bytes.min(offset + MAX_STEP_BYTES);
             if is_ended {
                 continue;
             }
             let prefix = UploadPrefix {
                 upload_id: upload.id,
-                operation: operation.clone(),
+                operation: label.operation.clone(),
                 bytes: upload.map_prefix(offset).await?,
                 previous_bytes: prepared_bytes as usize,
             };
@@ -115,6 +147,7 @@ impl Preparer {
                 continue;
             }
             first_step_at.get_or_insert(started_at);
+            waiting.lock().remove(&waiting_key);
             (prepared_bytes, is_ended) = (offset, status? == PrefixStatus::Ended);
         }
         None

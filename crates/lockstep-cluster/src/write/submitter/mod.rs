@@ -162,7 +162,9 @@ impl Writer {
                 (monitor.observe_body(body), request.client.declared_bytes);
             let is_deletion = request.operation.task_type() == TaskType::DocumentDeletion;
             let cluster_version = self.node.read_state(TaskState::cluster_version);
-            let label = create_upload_label(&request.operation, declared_bytes, cluster_version);
+            let wall_time = context.runtime.clock.get_wall_time_micros();
+            let label =
+                create_upload_label(&request.operation, declared_bytes, cluster_version, wall_time);
             let recipient_ids =
                 self.node.read_state(|state| list_payload_recipients(state, &request.operation));
             self.node
