@@ -37,11 +37,45 @@ Thread CPU time in µs, on the requests of the mix that the change concerns. One
 No new structure is on the heap. The rows of `position = any` are an ordinary entry of the cache pool, about 20 MB here. If the pool cannot
 hold such an entry, the search takes the bitmaps as before.
 
+## All changes together
+
+| Catalog and mix, on one thread | Mean, after against before | p99, ms |
+| --- | --- | --- |
+| The 6 million listings, one run with the removed histogram change | 0.97 | Category pages 10.8 to 5.8, refined texts 7.3 to 4.5, keystrokes 7.0 to 7.6 |
+| 1.5 million listings in 4 indexes, another seed, `--profile searchable`, with that change | 1.001, 0.992, 1.004 | 2.1-2.3 to 2.0-2.3 |
+| The reference mix on 2.5 million parts, with only the dense driver, the sort order and the delete log | 1.007, 1.001, 1.000 | Equal |
+| The browsing mix, the same | 0.998, 1.001, 1.003 | Equal |
+| Both mixes with all changes and the removed one | 1.004-1.019; 1.008-1.012 | |
+
+So the gain is in the tail of large indexes, and small ones gain nothing.
+
+Over HTTP, 16c89245 ran alternately with and without these changes on an idle 32-core AMD EPYC: one 8-core node, `--profile profiling` builds without
+profile-guided optimization, and 6 million listings of another seed in a tmpfs without huge pages. Each run began on a copy of the loaded directory, warmed up
+for 15 s, and ran `lockstep-bench run --seconds 20` at 600, 800, 500 and 600 per core. Each step has a 300 MB feed, and they were only 7 s apart instead of 20.
+The host disturbed the first run without the changes, whose CPUs waited for 193 s. No answer was wrong. One step at 800 of the new build ended without a report, whose cause was not recorded.
+
+| Three runs | Before | After |
+| --- | --- | --- |
+| CPU time for a request at 750 per core without a feed, µs | 1,262, 1,237, 1,257 | 1,137, 1,199, 1,115 |
+| First step, 600 per core: p99 of the median second, ms | Overloaded, 15, 16 | 12, 12.5, 11 |
+| Its failed requests, of 96,000 | 16,569, 971, 1,639 | 298, 31, 0 |
+| Its feed visible, s | 17.2, 11.0, 10.9 | 8.1, 8.4, 7.1 |
+| 500 per core: p99 of the slowest kind, ms | Overloaded, 174, 434 | **13.4**, 428, 189 |
+| Anonymous memory at the end of a run, MB | 2,403, 2,724, 2,745 | 2,366, 2,368, 2,659 |
+
+**The target of 600 is missed in these builds, and 500 passed once in three runs.** 24 million listings were not measured.
+
+**A step fails in the one or two seconds after its feed becomes visible**, which have a p99 of over 400 ms. The other seconds have 8-17 ms, except for one or two
+of 20-55 ms. The count that fits: the first thousand keystrokes after a feed cost about a fifth more, because they meet a further segment without cached counts and
+must apply 280,000 deletes to the others, and the merge that follows the feed holds a quarter of the cores. Six cores then serve 6 / (1.15 ms * 1.2) / 8 = 540 a second
+for each core of the node. That explanation was not confirmed by a trace of the server. A merge that waits for a few seconds after a feed would test it.
+
 ## Failures
 
 - Leaving updated fields out of the base, without caching the remaining matches, made those searches 3.9 times as slow between rare
   updates: `20` is the start of 300,000 prices.
-- One pass for all ranges of a histogram's window, and a scalar count of its few rows, gained 0.5% of a category page in three runs. It was removed.
+- One pass for all ranges of a histogram's window, and a scalar count of its few rows, gained 0.5% of a category page in three runs. The build with it
+  was 1% slower on the browsing mix, which none of that build's other changes touches. It was removed.
 - Wrong guess: the overlay was to make gathering rows slow. Three quarters of that function's samples wait for the stored row.
 
 ## What is left
