@@ -13,3 +13,7 @@ whole feed, beside the running preparation, and all later tasks waited.
 **Test.** `replicas_apply_a_bulk_write_before_they_prepare_the_next` in the simulator.
 
 **Cost.** Feeds to different indexes now wait for each other's registration, as feeds to one index always did.
+
+**Runs after the fix.** Six idle cores were not available. Five nodes that shared four cores spent 0.2 s without a lease in all, and 0.3 s with early
+preparation. Four nodes with a core each spent none. With five nodes pinned to three cores, so that they had unequal shares, it was 2.8 s, against the
+tester's limit of 1 s. No run had an election. A replica that is over a quarter slower than the majority still makes its applier wait.
