@@ -89,4 +89,4 @@ pub(crate) use value::{
     normalize_timestamp,
 };
 pub use vocabulary::{Vocabulary, push_value_key};
-pub(crate) use write::{ChunkWriter, ColumnsBuilder, KeyedTables, MAX_BUILDER_BYTES};
+pub(crate) use write::{ChunkWriter, ColumnsBuilder, KeyedTables, MAX_BUILDER_BYTES, MappedTable};

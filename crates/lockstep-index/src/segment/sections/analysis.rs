@@ -15,7 +15,7 @@ use super::text::RUN_BYTES_PER_BUILD_BYTE;
 use super::text_chunks::{LARGE_DOCUMENT_BYTES, MAX_CHUNK_OCCURRENCE_COUNT, tokenize_document};
 use super::{SegmentBuilder, estimate_section_bytes};
 use crate::OrdinalMap;
-use crate::columns::KeyedTables;
+use crate::columns::{KeyedTables, MappedTable};
 use crate::parallel::{map_in_parallel, split_range, yield_periodically};
 use crate::scalars::ScalarRules;
 use crate::segment::keys::KeyEntry;
@@ -217,18 +217,17 @@ impl SegmentBuilder<'_> {
         runs.extend(rest.take_chunks().into_iter().flat_map(|chunk| chunk.runs));
         ordinal_map.extend(missing);
         let expected_bytes = estimate_section_bytes(source);
-        let (ordinals_by_key, all_ordinals) =
-            (&ordinals_by_key, &Vec::from_iter(0..document_count));
+        let (ordinals_by_key, settings) = (&ordinals_by_key, &self.schema.settings);
+        let mut tables = analysis.tables.assign_ordinals(settings, ordinals_by_key);
+        tables.extend(rest.tables.assign_ordinals(settings, &Vec::from_iter(0..document_count)));
         let write_text = move || {
             self.write_section(expected_bytes, |writer| {
                 write_reordered_text(&runs, document_count, Some(&ordinal_map), writer)
             })
         };
-        let write_columns = || {
-            let inputs = vec![(analysis.tables, &ordinals_by_key[..]), (rest.tables, all_ordinals)];
+        let write_columns = move || {
             self.write_section(expected_bytes, |writer| {
-                let context = (self.files, &self.schema.settings);
-                KeyedTables::write_section(writer, context, inputs, document_count)
+                MappedTable::write_section(writer, (self.files, settings), &tables, document_count)
             })
         };
         let write_documents = move || {

@@ -48,13 +48,30 @@ pub(in crate::segment::columns) struct RowTableBuilder<'a> {
     settings: Option<&'a Settings>,
     /// In ascending order of rank.
     lanes: Vec<LaneBuilder>,
+    /// A column from this rank on gets no lane, because the table is full of better ones.
+    excluded_rank: Option<(bool, usize, bool)>,
 }
 
 impl<'a> RowTableBuilder<'a> {
     pub fn new(settings: Option<&'a Settings>) -> Self {
         // No page of a price index is worth 8 bytes for each row.
         let settings = settings.filter(|settings| settings.price_list_format.is_none());
-        Self { settings, lanes: Vec::new() }
+        Self { settings, lanes: Vec::new(), excluded_rank: None }
+    }
+
+    /// Returns a builder for later columns, which [`Self::append_part`] takes back.
+    pub fn create_part(&self) -> Self {
+        Self { lanes: Vec::new(), ..*self }
+    }
+
+    pub fn append_part(&mut self, part: Self) {
+        part.lanes.into_iter().for_each(|lane| self.insert_lane(lane));
+    }
+
+    fn insert_lane(&mut self, lane: LaneBuilder) {
+        self.lanes.insert(self.lanes.partition_point(|other| other.rank <= lane.rank), lane);
+        self.lanes.truncate(MAX_LANE_COUNT);
+        self.excluded_rank = self.lanes.get(MAX_LANE_COUNT - 1).map(|last| last.rank);
     }
 
     pub fn add_column(&mut self, source: LaneSource<'_>) {
@@ -66,8 +83,7 @@ impl<'a> RowTableBuilder<'a> {
         let (is_sort_key, is_numeric) =
             (settings.is_sort_key(path), source.numeric_count > value_count / 2);
         let rank = (!is_sort_key, path.matches('.').count(), !is_numeric);
-        let position = self.lanes.partition_point(|lane| lane.rank <= rank);
-        if position == MAX_LANE_COUNT {
+        if self.excluded_rank.is_some_and(|excluded| rank >= excluded) {
             return;
         }
         let max_entry_count = MAX_ENTRY_COUNT.min(entries.document_count / MIN_DOCUMENTS_PER_ENTRY);
@@ -86,8 +102,7 @@ impl<'a> RowTableBuilder<'a> {
         };
         if let Some((entry_count, coding, lane_codes)) = lane {
             let lane = LaneBuilder { rank, path: path.to_owned(), entry_count, coding, lane_codes };
-            self.lanes.insert(position, lane);
-            self.lanes.truncate(MAX_LANE_COUNT);
+            self.insert_lane(lane);
         }
     }
 

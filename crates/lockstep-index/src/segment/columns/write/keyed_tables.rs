@@ -44,30 +44,35 @@ impl KeyedTables {
         self.full_table_bytes.load(Relaxed) > MAX_TABLE_BYTES
     }
 
-    /// Writes the section of a segment. Each of `inputs` comes with the ordinal of each of its keys,
-    /// or `OrdinalMap::DELETED`.
+    /// Completes the tables. `ordinals` has the ordinal of each key, or `OrdinalMap::DELETED`.
+    pub fn assign_ordinals(self, settings: &Settings, ordinals: &[u32]) -> Vec<MappedTable> {
+        let Ok(mut tables) = map_in_parallel(self.open_tables.into_inner(), |(builder, keys)| {
+            Ok::<_, Infallible>((ColumnsBuilder::resume(builder, settings).into_table().0, keys))
+        });
+        tables.extend(self.full_tables.into_inner());
+        let map_table = |(table, keys): (_, Vec<u32>)| MappedTable {
+            table,
+            ordinals: keys.into_iter().map(|key| ordinals[key as usize]).collect(),
+        };
+        tables.into_iter().map(map_table).collect()
+    }
+}
+
+/// A table with the ordinal of each of its documents.
+pub(crate) struct MappedTable {
+    table: TableBuilder,
+    ordinals: Vec<u32>,
+}
+
+impl MappedTable {
+    /// Writes the section of a segment.
     pub fn write_section(
         sink: &mut dyn Write,
         (files, settings): (&FileStore, &Settings),
-        inputs: Vec<(Self, &[u32])>,
+        tables: &[Self],
         document_count: u32,
     ) -> io::Result<()> {
-        let mut tables = Vec::new();
-        for (Self { open_tables, full_tables, .. }, ordinals) in inputs {
-            let mut full_tables = full_tables.into_inner();
-            let Ok(closed_tables) = map_in_parallel(open_tables.into_inner(), |(builder, keys)| {
-                Ok::<_, Infallible>((
-                    ColumnsBuilder::resume(builder, settings).into_table().0,
-                    keys,
-                ))
-            });
-            full_tables.extend(closed_tables);
-            for (_, keys) in &mut full_tables {
-                keys.iter_mut().for_each(|key| *key = ordinals[*key as usize]);
-            }
-            tables.extend(full_tables);
-        }
-        let parts = tables.iter().map(|(table, map)| (table, OrdinalTranslation::Map(map)));
+        let parts = tables.iter().map(|it| (&it.table, OrdinalTranslation::Map(&it.ordinals)));
         write_built_section(
             sink,
             Some(files),

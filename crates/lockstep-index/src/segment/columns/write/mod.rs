@@ -23,7 +23,7 @@ pub(crate) use builder::ColumnsBuilder;
 pub(crate) use chunks::{ChunkWriter, MAX_BUILDER_BYTES};
 pub(super) use element_keys::visit_element_keys;
 pub(super) use entries::Entries;
-pub(crate) use keyed_tables::KeyedTables;
+pub(crate) use keyed_tables::{KeyedTables, MappedTable};
 pub(super) use merge::{MergeInput, OrdinalTranslation, write_merged_section};
 pub(super) use output::{Output, Scratch};
 

@@ -1,6 +1,7 @@
 //! Encodes the tables of one or more builders as one. The bytes equal those of encoding each table and
 //! merging the results, which costs twice as much.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -15,9 +16,13 @@ use super::{ENTRIES_PER_YIELD, OrdinalTranslation, Output};
 use crate::columns::layout::{ColumnKind, FIRST_VALUE_CODE, SectionLayout, TableLayout};
 use crate::columns::rows::RowTableBuilder;
 use crate::columns::{ColumnValue, Number, ValueKey, normalize_facet_text, normalize_timestamp};
-use crate::parallel::{map_in_parallel, sort_by_unique_key, yield_core};
+use crate::parallel::{SequentialGuard, map_in_parallel, sort_by_unique_key, yield_core};
 use crate::storage::FileStore;
 use crate::{OrdinalMap, Settings};
+
+/// The columns of a segment with this many documents are encoded in parallel, in batches of this many.
+const MIN_PARALLEL_DOCUMENT_COUNT: u32 = 1 << 14;
+const PARALLEL_BATCH_LENGTH: usize = 32;
 
 /// A table or a column, and the translation of its ordinals.
 pub(super) type Part<'a, Builder> = (&'a Builder, OrdinalTranslation<'a>);
@@ -78,6 +83,13 @@ fn write_table(
         }
     }
     let mut offsets = [Vec::new(), Vec::new()];
+    if let Some(rows) =
+        rows.as_deref_mut().filter(|_| document_count >= MIN_PARALLEL_DOCUMENT_COUNT)
+    {
+        for columns in Vec::from_iter(std::mem::take(&mut columns)).chunks(PARALLEL_BATCH_LENGTH) {
+            offsets[0].extend(write_columns_in_parallel(output, columns, document_count, rows)?);
+        }
+    }
     for (path, parts) in columns {
         let rows = rows.as_deref_mut().map(|rows| (rows, path));
         if let Some(encoded) =
@@ -102,6 +114,35 @@ fn write_table(
         offsets[1].push(output.write_record(path, encoded.start, &encoded.layout));
     }
     Ok(TableLayout { document_count, directories: offsets.map(|list| output.write_slice(&list)) })
+}
+
+/// Encodes `columns` in memory, the largest first, and returns the offsets of their records.
+fn write_columns_in_parallel(
+    output: &mut Output,
+    columns: &[(&str, Vec<Part<ColumnBuilder>>)],
+    document_count: u32,
+    rows: &mut RowTableBuilder,
+) -> io::Result<Vec<u64>> {
+    let (files, mut queue) = (output.files, Vec::from_iter(columns));
+    queue.sort_by_cached_key(|(_, parts)| {
+        Reverse(parts.iter().map(|(column, _)| column.entries.len()).sum::<usize>())
+    });
+    let results = map_in_parallel(queue, |&(path, ref parts)| {
+        // A thread that waits for others takes over work on the text section, and returns after all of it.
+        let _sequential = SequentialGuard::for_current_thread();
+        let (mut bytes, mut lanes) = (Vec::new(), rows.create_part());
+        let (mut output, row_table) = (Output::new(&mut bytes, files), Some((&mut lanes, path)));
+        let encoded =
+            encode_parts(&mut output, parts, ColumnKind::Values, document_count, row_table);
+        output.flush()?;
+        io::Result::Ok(encoded.map(|encoded| (path, (bytes, encoded.layout, lanes))))
+    })?;
+    let mut offsets = Vec::new();
+    for (path, (bytes, layout, lanes)) in BTreeMap::from_iter(results.into_iter().flatten()) {
+        offsets.push(output.copy_column(path, &bytes, &layout));
+        rows.append_part(lanes);
+    }
+    output.take_error().map(|()| offsets)
 }
 
 /// Source codes number the values of one part after those of another. An offset is added to the code
