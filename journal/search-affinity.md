@@ -52,7 +52,38 @@ The variants were switched within one process, in a build without profile-guided
 
 The idle machine's rounds were few, and equivalent variants differ there by up to 4%. On it the order alone gave 0.973 with 64 connections, and 0.977 for the browsing mix.
 
+A longer run on the idle machine switched the final code every 0.5 s under a continuous load. The figures are searches served a second.
+
+| Load | FIFO | One worker keeps the batches | Similar searches together | Both |
+| --- | --- | --- | --- | --- |
+| Reference mix, closed loop, 30 rounds | 39,211 | 1.013 | 1.027 | **1.056** |
+| Browsing mix, 24 rounds | 36,548 | | | 1.049 |
+| Reference mix at 1.25 times the capacity, 20 rounds | 37,350 | | | 1.037 |
+
+Beside one key's flood on the busy machine, another key's searches had a median of 2.7 ms and a p99 of 9.3, against 2.4 and 11.6 in FIFO order (12 alternations).
+
 The wrong guess was that the bound of 0.79 was within reach. Its runs had 12-600 similar searches. A window of 8 ms gives runs of 6 of a kind and 2 of an index.
+
+## Beside a feed
+
+The idle machine then ran `lockstep-bench run --seconds 20` twelve times on one 8-core node with 24 million documents, each time with the update stream and a 300 MB feed, which is
+now prepared while it arrives. Each step began once the node was idle. No answer was wrong. **The rates were set too high, so every step failed, and these runs give no main figure.**
+
+| Order; the feed's share | Searches/s per core | Steps | Searches over 20 ms or failed, % | Feed visible, s |
+| --- | --- | --- | --- | --- |
+| FIFO; 1/4 | 3,699 | 1, 4, 7, 10 | 6.1, 13.9, 40.9, 10.4 | 5.6, 5.8, 6.9, 5.7 |
+| Both changes; 1/4 | 3,699 | 2, 3, 8, 9 | 5.8, 10.3, 22.3, 13.0 | 5.6, 5.9, 6.5, 6.2 |
+| Both changes; 1/8 | 4,099 | 5, 11 | 40.4, 19.9 | 13.3, 11.7 |
+| Both changes; 3/8 | 2,999 | 6, 12 | 12.9, 7.7 | 5.7, 5.2 |
+
+The steps differ more than the variants do. The changes were better in three of four pairs, and the feed is visible no later.
+
+**The share stays 1/4.** A share of 1/8 doubles the feed's time. One of 3/8 shortens it by about a tenth, and fails at a rate 19% lower. By the first, a feed takes about 12 core-seconds, so three cores
+should need 4 s. What delays it then was not traced. The upload is a suspect: in one profile of an overloaded node, before preparation overlapped it, it took 4.2 s on 0.2-0.3 cores.
+
+**No scheduler closes the rest of the gap.** In that profile, searches had 5.9-6.0 of 8 cores during the preparation, background jobs 1.9-2.0, and no core was idle. That is the
+[roofline](core-scheduler.md#problem). A search then cost 289 µs, against 246 under the replay client alone. A feed of 12 core-seconds that is visible in 4 s leaves searches 62% of the node.
+The main figure and the feed's target can both be met only by a cheaper feed.
 
 ## Above the capacity
 
