@@ -197,5 +197,5 @@ the search rate. None of the following was built, and their numbers are estimate
 | --- | --- |
 | Validate only during the upload | 3%. Every other replica would have to know which records are canonical, so the payload would need an index |
 | Leave the compression of replaced documents to the merge | 7%, for up to 9% more space until then |
-| Prepare during the upload | Nothing at the passing rate, where both are bound by the same share. On an idle node at most the upload, which takes 0.4-0.5 s of 2.1-2.3. Between hosts it would hide 2.3-2.8 s of 6, so there it is the largest remaining gain |
+| Prepare during the upload | Nothing at the passing rate, where both are bound by the same share. On an idle node at most the upload, which takes 0.4-0.5 s of 2.1-2.3. Between hosts it would hide 2.3-2.8 s of 6, so there it is the largest remaining gain. It was [built later](early-preparation.md) |
 | Divide the sections among five replicas | They have 294 MB, as much as the payload. Each replica would still parse, resolve and tokenize, so it saves at most 40% of its time, and sends and receives 235 MB, which takes about 1 s at the [measured 222-326 MB/s](where-the-time-goes.md). One node gains nothing, and a replica's bad section would reach the others with a valid digest |

@@ -44,9 +44,7 @@ fn get_layer_count(engine: &TestEngine) -> usize {
 }
 
 /// The row table has a lane for `sizes`, which has few distinct sets, and none for `vehicles`.
-#[test]
-fn a_fold_writes_the_columns_that_a_build_of_its_documents_writes() {
-    const DOCUMENT_COUNT: u32 = 10_000;
+fn assert_fold_equals_build(document_count: u32) {
     let create_index = |price: u32| {
         let engine = TestEngine::with_options(EngineOptions {
             merges_in_background: false,
@@ -58,7 +56,7 @@ fn a_fold_writes_the_columns_that_a_build_of_its_documents_writes() {
         let settings =
             json!({ "searchableAttributes": ["name"], "filterableAttributes": filterable });
         engine.apply_task(Task::update_settings(settings));
-        let documents = (0..DOCUMENT_COUNT).map(|id| {
+        let documents = (0..document_count).map(|id| {
             let (sizes, vehicles) = ([id % 3, 7], [id, id + 1, id * 7919 % 5000]);
             json!({ "id": id, "name": "bolt", "price": price, "sizes": sizes, "vehicles": vehicles })
         });
@@ -73,11 +71,21 @@ fn a_fold_writes_the_columns_that_a_build_of_its_documents_writes() {
         Vec::from_iter(engine.commit_checkpoint().files.iter().copied().filter(is_column_file))
     };
     let (folded, built) = (create_index(1), create_index(2));
-    folded.apply_task(create_price_list(0..DOCUMENT_COUNT, 2));
+    folded.apply_task(create_price_list(0..document_count, 2));
     folded.engine.run_pending_merges(|| {}).unwrap();
-    assert_eq!((get_layer_count(&folded), count_price(&folded, 2)), (0, DOCUMENT_COUNT.into()));
+    assert_eq!((get_layer_count(&folded), count_price(&folded, 2)), (0, document_count.into()));
     assert_eq!(find_column_file(&built).len(), 1);
     assert_eq!(find_column_file(&folded), find_column_file(&built));
+}
+
+#[test]
+fn a_fold_writes_the_columns_that_a_build_of_its_documents_writes() {
+    assert_fold_equals_build(10_000);
+}
+
+#[test]
+fn a_fold_writes_the_columns_that_a_build_encodes_in_parallel() {
+    assert_fold_equals_build(20_000);
 }
 
 #[test]
