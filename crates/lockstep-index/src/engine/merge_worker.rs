@@ -65,6 +65,8 @@ impl MergeWorker {
         let result = catch_failures(|| {
             let build = || job.build_outputs();
             let outputs = match &self.class {
+                // Beside saturating searches, small writes would add tens of segments meanwhile.
+                MergeClass::Small(pool) if job.is_short() => pool.install(build)?,
                 MergeClass::Small(pool) => {
                     pool.install(|| Job::new(JobClass::Awaited).run(build))?
                 }

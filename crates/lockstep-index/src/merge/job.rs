@@ -1,12 +1,14 @@
 //! Builds and installs one claimed merge.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use lockstep_cores::{Job, JobClass};
+
 use super::output::{MergedSegment, partition_inputs};
-use super::pins::{POLL_INTERVAL, PinStrength};
+use super::pins::{POLL_INTERVAL, PinStrength, has_many_small_segments};
 use super::policy::{MAX_SUPERSEDED_COUNT, pin_merge_inputs};
 use super::scheduler::MergeClaim;
 use crate::lock_order::LockRank;
@@ -21,6 +23,9 @@ const MAX_CATCH_UP_COUNT: usize = 8;
 
 /// After this time a large merge waits only for large preparations, between which there are gaps.
 const SMALL_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A merge of less input takes a few milliseconds.
+const MAX_SHORT_MERGE_BYTES: u64 = 256 << 10;
 
 pub(crate) struct MergeJob<'a> {
     claim: MergeClaim<'a>,
@@ -77,13 +82,37 @@ impl<'a> MergeJob<'a> {
         version.is_none_or(|version| self.find_index(&version).is_none())
     }
 
-    /// Whether a preparation holds back this merge, whose outputs were complete at `finish_time`.
-    fn is_pinned(&self, finish_time: Instant) -> bool {
+    /// Whether waiting for a core would take longer than the merge.
+    pub fn is_short(&self) -> bool {
+        let sizes = self.claim.input.segments.iter().map(SegmentView::get_size_bytes);
+        sizes.sum::<u64>() < MAX_SHORT_MERGE_BYTES
+    }
+
+    /// Whether many small segments wait for this merge. Those that have joined the group of a large
+    /// merge since it was planned wait too.
+    fn is_urgent(&self) -> bool {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
-        let min_strength = match merge.is_large() {
-            false => PinStrength::Slow,
-            true if finish_time.elapsed() < SMALL_PREPARATION_TIMEOUT => PinStrength::Quick,
-            true => PinStrength::Large,
+        if !merge.is_large() {
+            return has_many_small_segments(input.segments.iter());
+        }
+        let Some(version) = scheduler.publisher.get_version() else { return false };
+        self.find_index(&version).is_some_and(|(_, index)| {
+            let group = self.find_group(index);
+            let segments = index.segments.iter();
+            has_many_small_segments(segments.filter(|it| Some(it.metadata.group) == group))
+        })
+    }
+
+    /// Whether a preparation holds back this merge, whose outputs were complete at `finish_time`.
+    pub fn is_pinned(&self, finish_time: Instant) -> bool {
+        let MergeClaim { scheduler, merge, input, .. } = &self.claim;
+        let min_strength = match (merge.is_large(), self.is_urgent()) {
+            (false, true) => return false,
+            (false, false) => PinStrength::Slow,
+            (true, false) if finish_time.elapsed() < SMALL_PREPARATION_TIMEOUT => {
+                PinStrength::Quick
+            }
+            (true, _) => PinStrength::Large,
         };
         !scheduler.drain_lock.is_locked() && scheduler.pins.is_pinned(&input.segments, min_strength)
     }
@@ -92,6 +121,16 @@ impl<'a> MergeJob<'a> {
     pub fn build_outputs(&self) -> io::Result<MergeOutputs> {
         let MergeClaim { scheduler, merge, input, .. } = &self.claim;
         let files = &scheduler.files;
+        // An urgent merge makes searches cheaper, so it has the share of a small one.
+        let (job, promotion) = (Job::get_current().filter(|_| merge.is_large()), Once::new());
+        let update_job_class = || {
+            if let Some(job) =
+                job.as_ref().filter(|_| !promotion.is_completed() && self.is_urgent())
+            {
+                promotion.call_once(|| job.set_class(JobClass::Awaited));
+            }
+        };
+        update_job_class();
         // The output would give corrupt input a valid checksum.
         let read_files = input.segments.iter().flat_map(|segment| {
             let kept_file = segment.text.get_own_file().filter(|_| merge.is_fold);
@@ -105,7 +144,10 @@ impl<'a> MergeJob<'a> {
         for segment in inputs.iter_mut().filter(|segment| segment.overlay().is_corrupt()) {
             segment.rebuild_overlay(files, &input.schema);
         }
-        let is_cancelled = || self.is_cancelled();
+        let is_cancelled = || {
+            update_job_class();
+            self.is_cancelled()
+        };
         let builder =
             SegmentBuilder { is_cancelled: &is_cancelled, ..SegmentBuilder::new(files, input) };
         let build_output = |inputs| {

@@ -3,7 +3,12 @@
 //! A prepared task redoes its work for every document that has moved, and does so in the applier,
 //! where the tasks of all indexes wait for it. So a preparation pins its segments until its task is
 //! applied. In return, it first lets the finished merges of its index install their outputs.
+//!
+//! Pins can overlap without a gap, so they must not let segments accumulate. A merge of many small
+//! segments is *urgent*, and waits only if it and the preparation are large.
 
+use std::cmp::Reverse;
+use std::slice::from_ref;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -19,6 +24,14 @@ pub(crate) const MIN_SLOW_PREPARATION_DURATION: Duration = Duration::from_millis
 
 /// The leader has an index prepare one task with this much input at a time.
 const MIN_LARGE_INPUT_BYTES: u64 = 8 << 20;
+
+/// A smaller segment is never pinned, because its documents are redone in about a millisecond.
+const MIN_PINNED_SEGMENT_BYTES: u64 = 64 << 10;
+
+/// Every search pays for every segment, so a merge of more small ones is urgent. The segments of
+/// feeds do not count, because their merges would slow down a load.
+const MAX_DELAYED_INPUT_COUNT: usize = 4;
+const MAX_SMALL_SEGMENT_BYTES: u64 = 8 << 20;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -63,6 +76,12 @@ impl PinState {
     }
 }
 
+/// Whether a merge of `segments` is urgent.
+pub(super) fn has_many_small_segments<'a>(segments: impl Iterator<Item = &'a SegmentView>) -> bool {
+    let small_segments = segments.filter(|it| it.get_size_bytes() <= MAX_SMALL_SEGMENT_BYTES);
+    small_segments.count() > MAX_DELAYED_INPUT_COUNT
+}
+
 fn list_ids<T: FromIterator<SegmentId>>(segments: &[SegmentView]) -> T {
     segments.iter().map(|segment| segment.id).collect()
 }
@@ -97,7 +116,9 @@ impl SegmentPins {
 
     /// Pins `segments` for a preparation that begins now.
     pub fn pin_segments(&self, segments: &[SegmentView], input_bytes: u64) -> SegmentPin {
-        let (ids, start, duration) = (list_ids(segments), Instant::now(), OnceLock::new());
+        let segments = segments.iter().filter(|it| it.get_size_bytes() >= MIN_PINNED_SEGMENT_BYTES);
+        let ids = segments.map(|segment| segment.id).collect();
+        let (start, duration) = (Instant::now(), OnceLock::new());
         let pinned = Arc::new(PinnedSegments { ids, input_bytes, start, duration });
         self.0.lock().pins.push(pinned.clone());
         SegmentPin(self.clone(), pinned)
@@ -106,6 +127,19 @@ impl SegmentPins {
     /// Whether a pin of at least `min_strength` has one of `segments`.
     pub(super) fn is_pinned(&self, segments: &[SegmentView], min_strength: PinStrength) -> bool {
         self.0.lock().is_pinned(&list_ids::<Vec<_>>(segments), min_strength)
+    }
+
+    /// Removes the segments of slow preparations from the `inputs` of a small merge. If they are
+    /// many, it removes only the largest, which cost the most to redo, and the rest is an urgent merge.
+    pub(super) fn remove_pinned_inputs(&self, inputs: &mut Vec<SegmentView>) {
+        let is_pinned = |input: &&SegmentView| self.is_pinned(from_ref(input), PinStrength::Slow);
+        let mut pinned = Vec::from_iter(inputs.iter().filter(is_pinned));
+        if pinned.len() > 2 * MAX_DELAYED_INPUT_COUNT {
+            pinned.sort_by_key(|input| Reverse(input.get_size_bytes()));
+            pinned.truncate(MAX_DELAYED_INPUT_COUNT);
+        }
+        let pinned_ids = Vec::from_iter(pinned.iter().map(|input| input.id));
+        inputs.retain(|input| !pinned_ids.contains(&input.id));
     }
 
     pub(super) fn announce_finished_merge(&self, inputs: &[SegmentView]) -> FinishedMerge {

@@ -9,7 +9,7 @@ use lockstep_types::{MemoryBudget, MemoryReservation};
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::crash_counter::CrashCounter;
-use super::pins::{POLL_INTERVAL, PinStrength, SegmentPins};
+use super::pins::{POLL_INTERVAL, SegmentPins};
 use crate::lock_order::{LockRank, RankedMutex};
 use crate::publisher::VersionPublisher;
 use crate::segment::{GroupId, estimate_merge_heap};
@@ -168,7 +168,7 @@ impl MergeScheduler {
                 let input_count = inputs.len();
                 if !merge.is_large() && !self.drain_lock.is_locked() {
                     // The segments that are newer than a long preparation keep merging.
-                    inputs.retain(|input| !self.pins.is_pinned(from_ref(input), PinStrength::Slow));
+                    self.pins.remove_pinned_inputs(&mut inputs);
                 }
                 let is_partial = inputs.len() < input_count;
                 let input_bytes = inputs.iter().map(SegmentView::get_size_bytes).sum();
