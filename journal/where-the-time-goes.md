@@ -136,3 +136,8 @@ posting lists take about 25%, and gathering and filtering rows 9%.
 | Preparation is 70% of a load's CPU time, and a 300 MB task writes 3 GB | Computing | Less work for each document, and smaller merges |
 | Searches saturate the CPU, and four fifths of it is the engine | Computing | Less work for each search |
 | A rejoin is within twice its limit | | None |
+
+## The feed as one pipeline
+
+**Question.** The feed now overlaps its transfer with its preparation ([ids](upload-ids.md), [early preparation](early-preparation.md), [admission](preparation-admission.md)). On loopback that
+gains nothing, because the transfer takes no time. How much earlier is it visible between hosts, and does the load get faster? Five 8-core hosts and four for the clients are the least that answer it.
