@@ -45,14 +45,14 @@ impl PrefixSlot {
     pub fn run_step(
         &self,
         files: &FileStore,
-        (bytes, reservation): (&SharedBytes, MemoryReservation),
+        (bytes, new_reservations): (&SharedBytes, [MemoryReservation; 2]),
         class: JobClass,
     ) -> io::Result<PrefixStatus> {
         let mut state = self.state.lock();
         let Some(PrefixState { prepared, mut reservations, .. }) = state.take() else {
             return Ok(PrefixStatus::Ended);
         };
-        reservations.push(reservation);
+        reservations.extend(new_reservations);
         self.job.set_class(class);
         let extended = self.pool.install(|| self.job.run(|| prepared.extend(files, bytes)))?;
         *state =

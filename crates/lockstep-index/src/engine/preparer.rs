@@ -37,8 +37,27 @@ const OVERSIZED_MERGE_TIMEOUT: Duration = Duration::from_secs(90);
 /// The memory that a preparation takes from the budget, which delays merges and large responses.
 const HEAP_BYTES_PER_INPUT_BYTE: u64 = 2;
 
+/// The peak heap of a preparation for each row, which exceeds that for its bytes if rows are short.
+const MAX_HEAP_BYTES_PER_ROW: u64 = 512;
+
+/// The rows of a payload are counted in this many of its bytes.
+const ROW_SAMPLE_BYTES: usize = 256 << 10;
+
 /// Most rebases that a preparation runs to catch up with the tasks applied while it ran.
 const MAX_REFRESH_COUNT: usize = 4;
+
+/// Estimates the heap that preparing `bytes`, which are all or part of a payload, can take.
+fn estimate_peak_heap(operation: &IndexOperation, bytes: &[u8]) -> u64 {
+    let row_marker = match operation {
+        IndexOperation::WriteDocuments { format, .. } if format.is_csv() => b'\n',
+        IndexOperation::WriteDocuments { .. } => b'{',
+        _ => b',',
+    };
+    let sample = &bytes[..bytes.len().min(ROW_SAMPLE_BYTES)];
+    let row_count =
+        memchr::memchr_iter(row_marker, sample).count() * bytes.len() / sample.len().max(1);
+    (bytes.len() as u64 * HEAP_BYTES_PER_INPUT_BYTE).max(row_count as u64 * MAX_HEAP_BYTES_PER_ROW)
+}
 
 pub(super) struct Preparer {
     pub cache: PreparationCache,
@@ -48,6 +67,9 @@ pub(super) struct Preparer {
     pins: SegmentPins,
     oversized_merge_lock: Arc<RwLock<()>>,
     memory_budget: MemoryBudget,
+    /// Has the limit of `memory_budget`, and the results of `estimate_peak_heap`. They are too high for
+    /// most tasks to refuse other work, and only end the preparation of a prefix.
+    peak_budget: MemoryBudget,
     thread_count: usize,
     /// Runs small preparations, reads of small write sets, and all rebases, which must outpace the batches.
     pub nice_pool: RankedPool,
@@ -77,6 +99,7 @@ impl Preparer {
             pins: merges.pins.clone(),
             oversized_merge_lock: merges.oversized_merge_lock.clone(),
             memory_budget: merges.memory_budget.clone(),
+            peak_budget: MemoryBudget::new(merges.memory_budget.limit_bytes()),
             nice_pool,
             nice_pool_clocks,
             bulk_preparation_lock: Mutex::default(),
@@ -112,6 +135,8 @@ impl Preparer {
             let build_bytes = input_bytes.min(files.limits.max_build_bytes as u64);
             let _memory = self.memory_budget.force_reserve(build_bytes * HEAP_BYTES_PER_INPUT_BYTE);
             let prefix = cache.prefixes.take_prefix(operation, payload);
+            let peak_bytes = estimate_peak_heap(operation, (*payload.bytes).as_ref());
+            let _peak_memory = self.peak_budget.force_reserve(peak_bytes);
             let prepare = || {
                 let Some(version) = self.pin_index(slot, operation, input_bytes) else {
                     return Ok(None);
@@ -145,21 +170,27 @@ impl Preparer {
 
     /// Runs one step of the preparation of an upload, unless that would exceed a limit on memory.
     pub fn prepare_prefix(&self, prefix: &UploadPrefix) -> io::Result<PrefixStatus> {
-        let (Self { files, cache, publisher, .. }, size_bytes) =
-            (self, (*prefix.bytes).as_ref().len());
+        let (Self { files, cache, publisher, .. }, bytes) = (self, (*prefix.bytes).as_ref());
         let begin = || PreparedPrefix::new(&*publisher.get_version()?, &prefix.operation);
         let slot = match cache.prefixes.find_slot(prefix, self.thread_count, begin)? {
             Ok(slot) => slot,
             Err(status) => return Ok(status),
         };
-        let heap_bytes = (size_bytes - prefix.previous_bytes) as u64 * HEAP_BYTES_PER_INPUT_BYTE;
-        let reservation = (prefix.previous_bytes < files.limits.max_build_bytes)
-            .then(|| self.memory_budget.try_reserve(heap_bytes));
-        let Some(reservation) = reservation.flatten() else { return Ok(PrefixStatus::Ended) };
+        let new_bytes = &bytes[prefix.previous_bytes..];
+        let reserve_memory = || {
+            Some([
+                self.peak_budget.try_reserve(estimate_peak_heap(&prefix.operation, new_bytes))?,
+                self.memory_budget
+                    .try_reserve(new_bytes.len() as u64 * HEAP_BYTES_PER_INPUT_BYTE)?,
+            ])
+        };
+        let reservations =
+            (prefix.previous_bytes < files.limits.max_build_bytes).then(reserve_memory);
+        let Some(reservations) = reservations.flatten() else { return Ok(PrefixStatus::Ended) };
         // Writes already wait for the preparation of a stored payload.
         let is_deferred = self.bulk_preparation_lock.is_locked();
         let class = if is_deferred { JobClass::Deferrable } else { JobClass::Awaited };
-        slot.run_step(files, (&prefix.bytes, reservation), class)
+        slot.run_step(files, (&prefix.bytes, reservations), class)
     }
 
     /// Returns the version to prepare `operation` against, and pins the segments of its index.

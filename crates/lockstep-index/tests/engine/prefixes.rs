@@ -308,8 +308,9 @@ fn one_upload_at_a_time_takes_memory_and_only_while_the_budget_has_room() {
     let memory_budget = MemoryBudget::new(1 << 20);
     let options = EngineOptions { memory_budget: memory_budget.clone(), ..Default::default() };
     let engine = &TestEngine::with_options(options);
-    let task =
-        Task::replace_documents(Value::from_iter((0..100_000).map(|id| json!({ "id": id }))));
+    let task = Task::replace_documents(Value::from_iter(
+        (0..4000).map(|id| json!({ "id": id, "name": "a".repeat(300) })),
+    ));
     assert_eq!(prepare_prefix(engine, 1, &task, [0, 100_000]), PrefixStatus::Extended);
     assert_eq!(prepare_prefix(engine, 2, &task, [0, 100_000]), PrefixStatus::Busy);
     assert_eq!(prepare_prefix(engine, 1, &task, [100_000, 900_000]), PrefixStatus::Ended);
@@ -318,4 +319,17 @@ fn one_upload_at_a_time_takes_memory_and_only_while_the_budget_has_room() {
     assert_eq!(memory_budget.get_reserved_bytes(), 0);
     assert_eq!(prepare_prefix(engine, 1, &task, [100_000, 200_000]), PrefixStatus::Ended);
     assert_eq!(prepare_prefix(engine, 2, &task, [0, 100_000]), PrefixStatus::Extended);
+}
+
+#[test]
+fn short_rows_are_not_prepared_early_beyond_the_memory_budget() {
+    let task = Task::replace_documents(Value::from_iter((0..20_000).map(|id| json!({ "id": id }))));
+    for (limit_bytes, expected) in
+        [(2 << 20, PrefixStatus::Ended), (16 << 20, PrefixStatus::Extended)]
+    {
+        let memory_budget = MemoryBudget::new(limit_bytes);
+        let engine =
+            TestEngine::with_options(EngineOptions { memory_budget, ..Default::default() });
+        assert_eq!(prepare_prefix(&engine, 1, &task, [0, task.payload.len()]), expected);
+    }
 }

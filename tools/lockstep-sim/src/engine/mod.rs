@@ -271,6 +271,9 @@ impl IndexEngine for ModelEngine {
 
     fn prepare_prefix(&self, prefix: &UploadPrefix) -> Result<PrefixStatus, EngineError> {
         let size_bytes = (*prefix.bytes).as_ref().len();
+        if matches!(self.state.lock().preparation_fault, Some(PreparationFault::Bug)) {
+            return Err(EngineError::Bug("model".into()));
+        }
         let sizes = &mut self.state.lock().prefix_sizes;
         if sizes.keys().any(|id| *id != prefix.upload_id) {
             return Ok(PrefixStatus::Busy);

@@ -7,8 +7,9 @@ use futures::channel::mpsc;
 use lockstep_cluster::ClusterConfig;
 use lockstep_types::{ApiError, ErrorCode};
 
-use super::client_operations::create_request;
+use super::client_operations::{Response, create_request};
 use super::{HOST_COUNT, run_scenario};
+use crate::engine::PreparationFault;
 use crate::simulation::Simulation;
 
 const PREFIX_BYTES: usize = 9 << 20;
@@ -100,5 +101,53 @@ fn a_node_with_a_small_memory_budget_prepares_no_prefix() {
         simulation.submit_stream(leader, request, receiver.boxed());
         simulation
             .run_steps(Duration::from_secs(2), |it| assert_eq!(count_hosts_with_prefix(it), 0));
+    });
+}
+
+/// Sends a write of the document `document_id`, and returns whether `host` has prepared it early.
+fn is_prepared_early(simulation: &mut Simulation, host: usize, document_id: u64) -> bool {
+    let send_end = simulation.send_paused_write(host, document_id);
+    let is_prepared = !simulation.get_process(host).engine.list_prefix_sizes().is_empty();
+    assert!(simulation.wait_for_uid(&send_end()).is_ok());
+    simulation.run_steps(Duration::from_secs(10), |_| {});
+    is_prepared
+}
+
+impl Simulation {
+    /// Sends all but the end of a write. The result sends the rest.
+    fn send_paused_write(
+        &mut self,
+        host: usize,
+        document_id: u64,
+    ) -> impl FnOnce() -> Response + use<> {
+        let (request, body) =
+            self.record_request(create_request(), document_id, PREFIX_BYTES + 100);
+        let (mut body, (sender, receiver)) = (body.unwrap(), mpsc::unbounded());
+        sender.unbounded_send(Ok(body.split_to(PREFIX_BYTES))).unwrap();
+        let response = self.submit_stream(host, request, receiver.boxed());
+        self.run_steps(Duration::from_secs(2), |_| {});
+        move || {
+            sender.unbounded_send(Ok(body)).unwrap();
+            response
+        }
+    }
+}
+
+#[test]
+fn crashes_in_steps_count_only_for_their_payload_and_until_it_is_prepared() {
+    run_scenario(|simulation, _, followers| {
+        let (host, engine) = (followers[0], simulation.get_process(followers[0]).engine.clone());
+        // With the fault to the end, the preparation of the whole payload fails too.
+        for (last_fault, next_document_id) in [(None, 1), (Some(PreparationFault::Bug), 2)] {
+            for _ in 0..2 {
+                engine.set_preparation_fault(Some(PreparationFault::Bug));
+                let send_end = simulation.send_paused_write(host, 1);
+                engine.set_preparation_fault(last_fault);
+                assert!(simulation.wait_for_uid(&send_end()).is_ok());
+                simulation.run_steps(Duration::from_secs(1), |_| {});
+            }
+            engine.set_preparation_fault(None);
+            assert!(is_prepared_early(simulation, host, next_document_id));
+        }
     });
 }

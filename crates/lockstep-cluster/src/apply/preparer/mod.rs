@@ -208,7 +208,12 @@ impl Preparer {
             let prepare_task =
                 || engine.prepare_placed_task(&operation, &content, placement.as_ref());
             let result = crashes.run_attempt(content.hash, &operation, prepare_task);
-            Ok(result.transpose()?.inspect(|()| crashes.clear_failures(content.hash, &operation)))
+            Ok(result.transpose()?.inspect(|()| {
+                let prefix_key = prefixes::compute_prefix_crash_key(&content.bytes);
+                for key in prefix_key.into_iter().chain([content.hash]) {
+                    crashes.clear_failures(key, &operation);
+                }
+            }))
         });
         let result = prepare.await;
         // The payload may have been discarded before the engine began, which the engine ignores.

@@ -14,7 +14,9 @@ use lockstep_payload::IncomingUpload;
 use lockstep_runtime::Priority;
 use lockstep_tasks::TaskOperation;
 use lockstep_types::encoding::{decode_tagged, encode_tagged};
-use lockstep_types::{Digest, IndexOperation, PrefixStatus, TimestampMicros, UploadPrefix};
+use lockstep_types::{
+    Digest, IndexOperation, PrefixStatus, SharedBytes, TimestampMicros, UploadPrefix,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,8 +38,7 @@ const MAX_PREFIX_AGE: Duration = Duration::from_secs(60);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The hash of a payload is unknown until its end, so the crashes in all steps count under this one.
-const PREFIX_CRASH_KEY: Digest = Digest([0; 32]);
+const CRASH_KEY_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct UploadLabel {
@@ -64,6 +65,14 @@ pub(crate) fn create_upload_label(
     let is_small = (1..MIN_LARGE_TASK_BYTES).contains(&declared_bytes);
     (!is_small && cluster_version >= MIN_PREFIX_CLUSTER_VERSION)
         .then(|| encode_tagged(&UploadLabel { operation: operation.clone(), started_at }).into())
+}
+
+/// The hash of a payload is unknown until its end, so the crashes in its steps count under that of its
+/// first bytes. Returns `None` if there are too few for a step.
+pub(super) fn compute_prefix_crash_key(bytes: &SharedBytes) -> Option<Digest> {
+    let bytes = (**bytes).as_ref();
+    (bytes.len() >= MIN_STEP_BYTES as usize)
+        .then(|| Digest(blake3::hash(&bytes[..CRASH_KEY_BYTES]).into()))
 }
 
 impl Preparer {
@@ -161,7 +170,8 @@ impl Preparer {
         let crashes = self.crashes.clone();
         let step = self.context.call_engine(Priority::Foreground, move |engine| {
             let prepare = || engine.prepare_prefix(&prefix);
-            crashes.run_attempt(PREFIX_CRASH_KEY, &prefix.operation, prepare).transpose()
+            let key = compute_prefix_crash_key(&prefix.bytes);
+            key.and_then(|key| crashes.run_attempt(key, &prefix.operation, prepare)).transpose()
         });
         step.await.inspect_err(|error| tracing::warn!(%error, "cannot prepare an upload")).ok()?
     }
