@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use lockstep_index::filter::{format_name, format_value};
 
 use super::interpretation::format_conjunction;
@@ -16,7 +16,8 @@ const YEARS: RangeInclusive<i64> = 1900..=2099;
 pub(super) enum Completion {
     /// The last words continue a value of the reading, as in `ford transit c`. The longer value matches too.
     Value(String),
-    /// The last word starts a year of the reading, as in `honda civic 201`. It is ignored.
+    /// The last word starts a year of the reading, as in `honda civic 201`. It is ignored
+    /// unless it may be a size.
     Year(String),
 }
 
@@ -33,8 +34,14 @@ pub(super) fn list_completions(
     reading: &Reading,
     (fields, ranges): (&[String], &[&str]),
 ) -> impl Iterator<Item = Completion> + use<> {
-    let value = complete_value((query, words), reading, fields).map(Completion::Value);
-    value.into_iter().chain(complete_year((query, words), reading, ranges).map(Completion::Year))
+    let is_unfinished = words.last().is_some_and(|word| word.bytes.end == query.len());
+    let completions = is_unfinished.then(|| {
+        [
+            complete_value((query, words), reading, fields).map(Completion::Value),
+            complete_year((query, words), reading, ranges).map(Completion::Year),
+        ]
+    });
+    completions.into_iter().flatten().flatten()
 }
 
 fn complete_value(
@@ -52,11 +59,13 @@ fn complete_value(
         return None;
     }
     // The query may spell the first value otherwise, as in `f150 l`.
-    let rest = query[words[last.words.end].bytes.start..].trim_end();
+    let rest = &query[words[last.words.end].bytes.start..];
     let names = last.conditions.keys().filter_map(|&field| fields.get(field));
-    let mut prefixes = names.cartesian_product(&last.spellings).map(|(name, spelling)| {
-        format!("{} STARTS WITH {}", format_name(name), format_value(&format!("{spelling} {rest}")))
-    });
+    let mut prefixes =
+        iproduct!(names, &last.spellings, [' ', '-']).map(|(name, spelling, separator)| {
+            let prefix = format!("{spelling}{separator}{rest}");
+            format!("{} STARTS WITH {}", format_name(name), format_value(&prefix))
+        });
     Some(format!("{} AND ({})", format_conjunction(others), prefixes.join(" OR ")))
 }
 
@@ -65,8 +74,7 @@ fn complete_year(
     reading: &Reading,
     ranges: &[&str],
 ) -> Option<String> {
-    let word = words.last().filter(|word| word.bytes.end == query.len())?;
-    let digits = word.parse_integer(query).filter(|it| (1..1000).contains(it))?;
+    let digits = words.last()?.parse_integer(query).filter(|it| (1..1000).contains(it))?;
     let scale = 10_i64.pow(3 - digits.ilog10());
     let (first, last) =
         ((digits * scale).max(*YEARS.start()), ((digits + 1) * scale - 1).min(*YEARS.end()));

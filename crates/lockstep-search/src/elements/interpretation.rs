@@ -23,6 +23,7 @@ use super::readings::{MAX_MENTION_COUNT, Mention, Reading, list_readings, names_
 use super::words::{Word, WordSpan, list_spans, list_words, remove_words, split_words};
 use super::{Finding, Probe};
 use crate::SearchRequest;
+use crate::ranking::MatchingStrategy;
 
 /// Catalogs write these lower and upper bounds for "none", so they do not make every number a year.
 const PLACEHOLDER_BOUNDS: [i64; 2] = [0, 9999];
@@ -80,7 +81,11 @@ pub(crate) fn interpret_query(
             for completion in completions {
                 match completion {
                     Completion::Value(condition) => conditions.push(condition),
-                    Completion::Year(_) => is_taken[words.len() - 1] = true,
+                    Completion::Year(condition) => {
+                        let last = words.len() - 1;
+                        is_taken[last] |=
+                            !reader.may_be_size(&words[last], &condition, run_probes)?;
+                    }
                 }
             }
             filters.push(reader.format_element(&conditions.iter().unique().join(" OR ")));
@@ -315,6 +320,25 @@ impl ArrayReader<'_> {
             .retain(|it| it.is_alternative(first) && !it.mentions.iter().any(is_ignored_prefix));
         completions.retain(|it| selected.iter().any(|&other| std::ptr::eq(other, &readings[it.0])));
         Ok((selected, completions.into_iter().map(|it| it.1).collect()))
+    }
+
+    /// Whether `word`, which starts a year that satisfies `condition`, stays text. It does if the request
+    /// requires all words or a title has it, as `Wiper blade 20 in` has the end of `honda civic 20`.
+    fn may_be_size(
+        &self,
+        word: &Word,
+        condition: &str,
+        run_probes: RunProbes,
+    ) -> Result<bool, ApiError> {
+        if self.request.matching_strategy == MatchingStrategy::All {
+            return Ok(true);
+        }
+        let probe = Probe::Titles {
+            path: self.array.into(),
+            filter: self.format_element(condition),
+            spellings: vec![self.request.query[word.bytes.clone()].into()],
+        };
+        Ok(run_probes(vec![probe])?.iter().any(Finding::exists))
     }
 
     /// Whether `mention` may only start a word, as the `e` of `2015 mercedes c e` starts `engine`.

@@ -88,8 +88,12 @@ impl<'a> Matcher<'a> {
                     Pattern::Term { namespace: Namespace::Titles, .. }
                 )
         };
-        let (codes, mut alternatives): (Vec<_>, Vec<_>) =
-            query.alternatives.iter().filter(matches_tokens).partition(is_code);
+        let (codes, mut alternatives): (Vec<_>, Vec<_>) = query
+            .alternatives
+            .iter()
+            .chain(&query.joined_words)
+            .filter(matches_tokens)
+            .partition(is_code);
         alternatives.sort_by_key(|alternative| {
             let precedence = match alternative.pattern {
                 Pattern::Phrase(_)

@@ -80,7 +80,9 @@ pub(super) fn build_query(text: &QueryText<'_>, is_part_number: bool) -> Query {
             ) && coverage.terms.is_power_of_two()
                 && coverage.terms & builder.joined_terms != 0
         };
-        builder.query.alternatives.retain(|it| it.kind != OneTypo && !is_scattered(it));
+        builder.query.alternatives.retain(|it| it.kind != OneTypo);
+        builder.query.joined_words =
+            builder.query.alternatives.extract_if(.., |it| is_scattered(it)).collect();
         builder.query.typo_candidates.clear();
     }
     builder.query.alternatives.sort_by_key(|alternative| alternative.coverage.neighbors != 0);
@@ -289,8 +291,15 @@ impl Builder<'_> {
             && right.kind != TermKind::Code
             && !second.is_respelled()
         {
-            coverage.terms = 2 << index;
-            self.joined_terms |= coverage.terms;
+            let joined = Coverage { terms: 2 << index, ..coverage };
+            self.joined_terms |= joined.terms;
+            if key.ends_with(second.text) {
+                coverage = joined;
+            } else {
+                // A key without the word's inflection proves only the `PLU` of `B450-PLUS`.
+                let phrase = Phrase::from_tokens([first, second].into_iter());
+                self.query.add_phrase(joined, (Verbatim, Scope::All), phrase);
+            }
         }
         self.query.add_term(coverage, (kind, Scope::All), Namespace::Pairs, key, is_prefix);
         let next_token = self.text.terms[index + 1].first_token;

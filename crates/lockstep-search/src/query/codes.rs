@@ -201,7 +201,7 @@ pub(super) fn build_short_code_prefix(text: &QueryText<'_>) -> Option<(Alternati
         pattern: Pattern::Term { namespace: Namespace::Codes, text: span.code, is_prefix: true },
         kind: NumberPrefix,
         scope: Scope::PartNumbers,
-        coverage: Coverage { neighbors: (1 << first) - 1, ..span.coverage },
+        coverage: Coverage { neighbors: (1 << first) - 1, needs_brand: true, ..span.coverage },
     })?;
     Some((alternative, terms[first].gap))
 }

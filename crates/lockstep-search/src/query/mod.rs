@@ -131,6 +131,9 @@ pub struct Coverage {
     /// Terms beside a short or partial number that could be groups of a longer one. The match counts
     /// only in a document that has them as words.
     pub neighbors: TermMask,
+    /// The match counts only if no `neighbors` are in the document's title or category. Such a word
+    /// names the kind of part, so a short number after it is a size, as in `bulb H7`.
+    pub needs_brand: bool,
     /// The match counts only in a document that has [`Query::stop_word_phrase`].
     pub needs_stop_words: bool,
     /// The match is one of [`QueryText::build_part_number_query`].
@@ -192,6 +195,8 @@ pub struct Query {
     pub typo_candidates: Vec<TypoCandidate>,
     /// The minor words that are no terms. They are only highlighted.
     pub minor_words: Vec<String>,
+    /// The words of the terms that match only directly after the previous one. They are only highlighted.
+    pub joined_words: Vec<Alternative>,
     /// A last stop word after other terms. A hit need not have a word that starts with it.
     pub optional_terms: TermMask,
     /// Consecutive tokens that include a stop word, such as those of `12345-A`, or none.

@@ -205,3 +205,60 @@ fn the_own_spelling_includes_signs_and_ignores_the_case_of_all_letters() {
         }
     }
 }
+
+#[test]
+fn a_size_after_a_word_of_the_title_or_category_starts_no_part_number() {
+    let documents = json!([
+        {"id": 901, "name": "Bulb H4", "brand": "Osram", "sku": "H7200", "note": "Clear bulb"},
+        {"id": 902, "name": "Bulb H7", "brand": "Osram", "sku": "B100"},
+        {"id": 903, "name": "AGM 6 V", "category": "Battery", "sku": "12044"},
+        {"id": 904, "name": "AGM 12 V", "category": "Battery", "sku": "B200"},
+    ]);
+    let cases: [(&str, &[u64]); 4] = [
+        ("bulb H7", &[902]),
+        ("bulb H7 ", &[902]),
+        ("bulb Osram H7", &[902]),
+        ("battery 12", &[904]),
+    ];
+    assert_hits(documents, &cases);
+}
+
+#[test]
+#[should_panic(expected = "Bosch 09")]
+fn two_characters_start_a_part_number_after_a_brand_in_the_title() {
+    let documents =
+        json!([{"id": 901, "name": "Bosch pad", "brand": "Bosch", "sku": "0986494524"}]);
+    assert_hits(documents, &[("Bosch 09", &[901])]);
+}
+
+#[test]
+#[should_panic(expected = "bulb H7")]
+fn a_size_after_a_word_of_the_description_starts_no_part_number() {
+    let documents =
+        json!([{"id": 901, "name": "Halogen H4", "note": "Clear bulb", "sku": "H7200"}]);
+    assert_hits(documents, &[("bulb H7", &[])]);
+}
+
+#[test]
+fn a_joined_piece_of_a_complete_number_matches_no_stem() {
+    let documents = json!([
+        {"id": 901, "name": "Board", "sku": "B450-PLUS"},
+        {"id": 902, "name": "Board B450-PLUG"},
+        {"id": 903, "name": "Board B450 Plus"},
+        {"id": 904, "name": "Board", "sku": "H610MHC-E"},
+        {"id": 905, "name": "Board H610MHCP"},
+        {"id": 906, "name": "Board H610MHC"},
+    ]);
+    assert_hits(documents, &[("B450-PLUS", &[901, 903]), ("H610MHCE", &[904])]);
+}
+
+#[test]
+fn a_joined_piece_of_a_complete_number_is_highlighted() {
+    let documents =
+        json!([{"id": 901, "name": "Seal", "sku": "X12-AB"}, {"id": 902, "name": "Kit X12 ABS"}]);
+    for engine in create_engines(documents) {
+        let response = engine.run_search(json!({"q": "X12-AB", "attributesToHighlight": ["name"]}));
+        let name = &response.unwrap()["hits"][1]["_formatted"]["name"];
+        assert_eq!(name, "Kit <em>X12</em> <em>AB</em>S");
+    }
+}

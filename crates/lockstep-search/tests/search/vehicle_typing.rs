@@ -158,3 +158,57 @@ fn the_part_stays_while_its_model_starts_with_another_of_its_make() {
         check_typed_query(query, fits.clone());
     }
 }
+
+/// Each part has a name and the model of a Ford. Its id is its index in `parts`.
+fn create_ford_parts(settings: Value, parts: &[(&str, &str)]) -> TestEngine {
+    let create_part = |(id, &(name, model)): (usize, &(&str, &str))| json!({"id": id, "name": name, "fits": [create_fit("Ford", model, [2010, 2024])]});
+    TestEngine::with_index(settings, parts.iter().enumerate().map(create_part).collect())
+}
+
+#[test]
+fn a_size_after_the_vehicle_is_no_unfinished_year() {
+    let mut settings = create_settings();
+    settings["searchableAttributes"] = json!(["name"]);
+    let parts = [("Wiper blade 26 in", "Focus"), ("Wiper blade 20 in", "Focus")];
+    let engine = create_ford_parts(settings, &parts);
+    assert_eq!(engine.search_ids(json!({"q": "wiper blade ford focus 20"})), [1]);
+    let query = "wiper blade ford focus 201";
+    assert_eq!(engine.search_ids(json!({"q": query})), [0, 1]);
+    assert!(engine.search_ids(json!({"q": query, "matchingStrategy": "all"})).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the size was ignored")]
+fn a_size_outside_the_title_is_no_unfinished_year() {
+    let fits = [create_fit("Ford", "Focus", [2010, 2024])];
+    let parts =
+        [26, 20].map(|it| json!({"id": 900 + it, "name": "Wiper", "size": it, "fits": fits}));
+    let engine = TestEngine::with_index(create_settings(), json!(parts));
+    let ids = engine.search_ids(json!({"q": "wiper ford focus 20"}));
+    assert_eq!(ids[0], 920, "the size was ignored");
+}
+
+#[test]
+fn a_finished_word_starts_no_longer_model() {
+    let parts = [("Fog light", "F-150"), ("Fog light", "F-150 Lightning")];
+    let engine = create_ford_parts(create_settings(), &parts);
+    assert_eq!(engine.search_ids(json!({"q": "2022 ford f150 light "})), [0]);
+}
+
+#[test]
+fn the_part_stays_while_a_longer_model_with_a_hyphen_is_typed() {
+    let fits = ["Transit-250", "Transit"].map(|model| create_fit("Ford", model, [2012, 2022]));
+    for query in ["2015 ford transit 2", "2015 ford transit 25"] {
+        check_typed_query(query, fits.clone());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the part disappeared")]
+fn the_part_stays_while_a_longer_model_of_an_unsearched_array_is_typed() {
+    let mut settings = create_settings();
+    settings["searchableAttributes"] = json!(["name"]);
+    let engine = create_ford_parts(settings, &[("Pump", "Transit Connect"), ("Pump", "Transit")]);
+    let ids = engine.search_ids(json!({"q": "2015 ford transit c"}));
+    assert!(ids.contains(&0), "the part disappeared");
+}

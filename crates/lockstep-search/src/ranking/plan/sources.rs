@@ -107,7 +107,8 @@ impl<'a> SourceSet<'a> {
         }
     }
 
-    /// Removes from each source the documents that lack one of its [`Coverage::neighbors`].
+    /// Removes from each source the documents that lack one of its [`Coverage::neighbors`], or that
+    /// violate [`Coverage::needs_brand`].
     pub fn require_neighbors(&mut self, scratch: &mut Scratch) {
         let (mut ordinals, range) = (Vec::new(), 0..self.view.document_count());
         for index in 0..self.sources.len() {
@@ -125,6 +126,14 @@ impl<'a> SourceSet<'a> {
                     it.is_matched && it.coverage.neighbors == 0 && it.coverage.terms == 1 << term
                 };
                 self.collect_union(has_term).retain_members(true, &mut ordinals, scratch);
+                if source.coverage.needs_brand {
+                    let names_part = |it: &Source<'_>| {
+                        it.zone.is_some_and(|zone| zone.title_length > 0 || zone.is_category)
+                            && it.coverage.neighbors == 0
+                            && it.coverage.terms == 1 << term
+                    };
+                    self.collect_union(names_part).retain_members(false, &mut ordinals, scratch);
+                }
             }
             self.replace_postings(index, &ordinals);
         }
