@@ -27,15 +27,20 @@
 
 The oldest fields of a deleted document were not kept, on the guess that the next feed brings them again. They can be those of a `POST` or `PUT` that is newer than the feed's row.
 
-**Fix.** A feed whose rows have several versions keeps the whole document that it deletes. After a feed with one version, the next row is newer than all that it deleted, so that
-keeps only the updates, as before. The model discards fewer rows, and all its seeds pass.
+**Open.** `a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted` is expected to fail.
 
-**Rejected.** Marking the documents that no feed wrote needs a stamp on every uploaded document. Keeping only the version leaves the part deleted until its row changes.
+**Tried and undone (1d54a750).** A feed whose rows had several versions kept the whole of each document that it deleted, up to 16 KiB. The model passed, and an independent model tester of feeds
+found three faults within 15 minutes:
 
-**Tests.** `a_complete_feed_restores_a_replacement_that_a_truncated_feed_has_deleted`, and a replacement among the writes of `a_complete_feed_undoes_truncated_feeds_in_every_order`.
+- A feed of two rows that `maxDeletedFraction` refuses first copied the index: 4.5 GiB of heap for 1.5 GiB of JSON, on every replica at once. A whole index could count first, but a
+  partition does not know the sum. `assert_truncated_feed_copies_no_deleted_document` now guards that.
+- A part of over 16 KiB that a feed of 0.4.0 had written never returned, because its floor replaced the kept row.
+- A truncated file can have one version although the complete one has several, so the price was still reverted.
 
-**Cost.** The floor table has the JSON of each part that such a feed has deleted, up to 16 KiB, until a deletion by id replaces it. The task holds that JSON in memory, also if
-`maxDeletedFraction` then fails it. A larger document stays deleted until its row is at least as new. Neither cost was measured.
+The crash needs only a truncated file, and the reverted price also needs an export that is older than an earlier `POST`. So the old bug was the lesser one.
+
+**Left to try.** Mark the documents that no feed wrote, and keep only those, on disk instead of in the task's summary. That needs a stamp on every uploaded document. Keeping only the version leaves the
+part deleted until its row changes.
 
 ## A part that a feed of 0.4.0 deleted did not return
 
@@ -52,3 +57,6 @@ Such a part returns with a feed that has its row, as it did in 0.4.0.
 
 **Tests.** `a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_deleted`, `a_feed_restores_no_part_that_was_deleted_around_the_upgrade` and
 `a_filtered_feed_restores_no_part_that_a_deletion_of_cluster_version_4_has_removed`.
+
+The same tester found such a floor in the stamp of a live part, which a `PUT` feed of 0.4.0 had restored. It counted as a deletion's, so the part did not return after the next truncated feed.
+`create_omission` now asks `EarlierFeeds` too (`a_feed_restores_a_part_that_a_feed_of_cluster_version_4_has_written`). The tester checked the proof of the limit.

@@ -1,4 +1,4 @@
-//! The heap of merges and of small indexes. The allocator counts the whole process, so the cases
+//! The heap of merges, of small indexes and of feeds. The allocator counts the whole process, so the cases
 //! run one after the other.
 
 #[allow(dead_code)]
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use harness::{Task, TestEngine};
 use lockstep_index::EngineOptions;
-use lockstep_types::{IndexOperation, MemoryBudget};
+use lockstep_types::{FullFeed, IndexOperation, MemoryBudget};
 use peak_alloc::PeakAlloc;
 use serde_json::json;
 
@@ -51,6 +51,30 @@ fn assert_merge_stays_near_its_reservation() {
     println!("the merge reserved {reserved_bytes} bytes and used {peak_bytes}");
     assert_eq!(engine.get_index().segments().len(), 1);
     assert!(peak_bytes < reserved_bytes * 5 / 4);
+}
+
+fn assert_truncated_feed_copies_no_deleted_document() {
+    let engine = TestEngine::with_options(EngineOptions {
+        indexing_thread_count: 2,
+        merges_in_background: false,
+        ..EngineOptions::default()
+    });
+    let settings = json!({ "versionAttribute": "v", "searchableAttributes": ["id"] });
+    engine.apply_task(Task::update_settings(settings));
+    let (document_count, note) = (10_000, "x".repeat(4000));
+    let rows =
+        Vec::from_iter((0..document_count).map(|id| json!({ "id": id, "v": 1, "note": note })));
+    assert_eq!(engine.apply_task(Task::replace_documents(json!(rows))).error, None);
+    let mut feed = Task::replace_documents(json!([{ "id": 0, "v": 2 }, { "id": 1, "v": 3 }]));
+    let IndexOperation::WriteDocuments { full_feed, .. } = &mut feed.operation else {
+        unreachable!()
+    };
+    *full_feed = Some(FullFeed { filter: None, max_deleted_millionths: 200_000 });
+    let initial_bytes = ALLOCATOR.current_usage();
+    ALLOCATOR.reset_peak_usage();
+    assert!(engine.apply_task(feed).error.is_some());
+    let peak_bytes = ALLOCATOR.peak_usage().saturating_sub(initial_bytes);
+    assert!(peak_bytes < document_count * note.len() / 2, "the feed used {peak_bytes} bytes");
 }
 
 fn assert_small_indexes_leave_the_heap() {
@@ -97,6 +121,7 @@ fn assert_large_documents_take_turns() {
 #[test]
 fn merges_and_small_indexes_have_a_bounded_heap() {
     assert_small_indexes_leave_the_heap();
+    assert_truncated_feed_copies_no_deleted_document();
     assert_merge_stays_near_its_reservation();
     assert_large_documents_take_turns();
 }

@@ -202,7 +202,6 @@ impl ModelIndex {
         let newest = full_feed.as_ref().and(*row_versions.iter().max().unwrap_or(&None));
         let is_mixed =
             version.is_none() && newest.is_some() && !row_versions.iter().flatten().all_equal();
-        self.log.is_mixed_feed_task = is_mixed;
         let (row_parameter, version) = (version, version.or(newest));
         let filter = full_feed.as_ref().and_then(|feed| feed.filter.clone());
         let covered_count = self.count_covered_documents(filter.as_deref(), version)?;

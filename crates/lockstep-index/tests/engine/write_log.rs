@@ -112,8 +112,8 @@ pub struct WriteLog {
     pub filtered_deletions: BTreeMap<String, BTreeSet<(Version, String)>>,
     /// The feeds whose rows have several versions.
     pub mixed_feeds: BTreeSet<Rank>,
-    /// The rows that no feed restores: those before the oldest field of a document that a feed has
-    /// deleted, that field's too if the feed has one version, and the rows of feeds that were outdated on arrival.
+    /// The rows that no feed restores: those up to the oldest field of a document that a feed has
+    /// deleted, and the rows of feeds that were outdated on arrival.
     pub discarded_rows: BTreeSet<Rank>,
     /// The deletions that feeds without a version have logged in `writes`.
     pub feed_deletions: BTreeSet<Rank>,
@@ -122,7 +122,6 @@ pub struct WriteLog {
     /// The floors above which a feed has had a row of the id.
     pub final_floors: BTreeSet<(String, Rank)>,
     pub is_feed_task: bool,
-    pub is_mixed_feed_task: bool,
     /// The last unversioned write.
     pub unversioned_rank: Option<Rank>,
     /// Whether two unversioned rows of one id both take `enqueuedAt`, as in a feed or a large payload. Otherwise
@@ -237,11 +236,7 @@ impl WriteLog {
             // The write that has just made the feed delete the document counts as skipped.
             let ranks =
                 self.writes[id].iter().map(|it| it.0).filter(|it| it.1 < self.arrival_count);
-            let has_one_version = self.is_feed_task && !self.is_mixed_feed_task;
-            self.discarded_rows.extend(ranks.filter(|rank| match has_one_version {
-                true => Some(rank.0) <= oldest,
-                false => Some(rank.0) < oldest,
-            }));
+            self.discarded_rows.extend(ranks.filter(|rank| Some(rank.0) <= oldest));
             if let Some(old_floor) = old.floor.filter(|it| Some(it.0) < oldest) {
                 self.deletion_floors.insert(id.to_owned(), old_floor);
             }

@@ -11,9 +11,8 @@ use crate::versioning::write::{Action, Write, WriteResult};
 use crate::{RawField, iterate_fields, push_field};
 
 impl<'a> VersionedDocument<'a> {
-    /// Returns the omission after a feed's deletion at `version`. It keeps the removed fields, which
-    /// may be newer than the row of the next feed. After a feed with one version, that row has a
-    /// newer version too, so it keeps only the updates that followed the oldest field.
+    /// Returns the omission after a feed's deletion at `version`. It keeps the updates that followed
+    /// the oldest field, because the next feed brings that one again.
     pub fn create_omission(&self, version: WriteVersion) -> Option<Omission> {
         let oldest = self.editor.iterate_versions().min();
         let has_deletion_floor = oldest.is_none_or(|oldest| oldest > self.floor);
@@ -21,6 +20,12 @@ impl<'a> VersionedDocument<'a> {
             _ if self.rules.task_rules.raises_feed_rows() => return None,
             Some(omission) => omission.clone(),
             None if has_deletion_floor && version == self.floor => return None,
+            None if has_deletion_floor
+                && oldest.is_some()
+                && self.rules.versions?.may_be_earlier_feed_floor(self.floor) =>
+            {
+                Omission::default()
+            }
             None if has_deletion_floor => Omission::from_floor(self.floor),
             // A write with the version of a deletion may have followed it.
             None => match self.rules.versions?.read_floor(self.id) {
@@ -29,9 +34,7 @@ impl<'a> VersionedDocument<'a> {
             },
         };
         // The fields of a document that a feed has already deleted are all updates.
-        let first = oldest.filter(|_| self.history.omission.is_none());
-        let has_one_version = self.rules.is_feed && self.rules.filter_floors.feed_version.is_none();
-        let start = first.filter(|_| has_one_version);
+        let start = oldest.filter(|_| self.history.omission.is_none());
         let mut updates = BTreeMap::new();
         for (key, written) in self.editor.iterate_keys() {
             if Some(written) > start && written <= version {
@@ -40,11 +43,7 @@ impl<'a> VersionedDocument<'a> {
             }
         }
         for (version, json) in updates {
-            omission.keep_row(KeptRow {
-                version,
-                is_update: first != Some(version) || version > self.floor,
-                json,
-            });
+            omission.keep_row(KeptRow { version, is_update: true, json });
         }
         Some(omission)
     }

@@ -62,6 +62,13 @@ impl VersionRules<'_> {
         (version, condition, omission.or(is_earlier_omission.then(Omission::default)))
     }
 
+    /// Whether a feed of cluster version 4 or earlier may have set the `floor` of a stored document.
+    /// A stamp need not keep the condition of that floor.
+    pub fn may_be_earlier_feed_floor(&self, floor: WriteVersion) -> bool {
+        let feeds = self.state.get_earlier_feeds();
+        feeds.is_some_and(|it| it.may_have_set(floor, false) || it.may_have_set(floor, true))
+    }
+
     /// Returns the stored form of `condition` and `omission`.
     pub fn pack_condition(
         &self,
