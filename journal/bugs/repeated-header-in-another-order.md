@@ -33,3 +33,8 @@ have had digits. The ids count as a column. The test is `a_second_header_without
 
 **Limit.** Below records that are text themselves, a header with only new names is a valid record of the same form, such as `sku,town,region` below `SEA,Seattle,WA`. Only the meaning of
 the words differs, so a reader that refuses it refuses every table of text.
+
+An independent model tester of files checked that proof, and stored such a header in two other files. One ended each line in a delimiter, so an empty cell of an unnamed column no longer counts.
+The tester also saw `GLOVE-XL,Glove,XL` refused below `GLOVE-9,Glove,9`. That is the cost above: it has the form of `sku,cost,title` below `A1,Pad,5`.
+
+**Open.** Below an earlier row such as `A2,POA,n/a`, the header is not the first text of its columns, and is stored. `a_second_header_below_a_row_of_text_is_refused` is expected to fail.

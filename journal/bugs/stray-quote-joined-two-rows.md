@@ -47,3 +47,6 @@ The declared column types were not used, because `lockstep import` infers them l
 
 **Limit.** `Clip,"Clamp, POA⏎Hose, Hose 12 in",113` is still one row. Proof that some such files remain: a writer that follows RFC 4180 produces these same bytes from one row with a
 description, and for every cell of prose with enough delimiters, the unescaped rows exist too. A reader sees only the bytes, so it either refuses all such prose or joins the rows that spell it.
+
+An independent model tester of files checked that proof, and joined `A8,"Clamp M8,120` with `9001,150 mm hose",113`, in which both commas passed for digit groups. A group now follows only a word of
+one to three digits.

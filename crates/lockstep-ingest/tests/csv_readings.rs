@@ -469,10 +469,18 @@ fn a_second_header_without_a_moved_name_is_refused() {
     ] {
         let file = format!("id,a,b\n{record}\n{header}\nA2,3,12\n");
         assert_ambiguous(&file, "or the header of a second table", 3);
+        assert_ambiguous(&file.replace('\n', ",\n"), "or the header of a second table", 3);
     }
     assert_accepted("id,price,stock\nA1,34.90,5\nWIPER,POA,POA\n", 2);
     assert_accepted("id,name,price\nbolt,Bolt,5\nwiper,Wiper blade,POA\n", 2);
     assert_accepted("id,name,price\nA1,Pad,5\nA2,Disc,POA\nWIPER,Blade,POA\n", 3);
+}
+
+#[test]
+#[should_panic(expected = "the second header is a document")]
+fn a_second_header_below_a_row_of_text_is_refused() {
+    let file = "id,price,stock\nA1,34.90,5\nA2,POA,n/a\nsku,quantity,cost\nA3,3,12\n";
+    assert!(upload_file(CSV, file).is_err(), "the second header is a document");
 }
 
 #[test]
@@ -482,6 +490,7 @@ fn a_stray_quote_joins_no_rows_that_have_the_form_of_prose() {
         "id,name,price\nA8,\"Clamp, 12.50\nA9, Hose 12 in\",\n",
         "name,id,price\n\"Clamp, OC 90, 12.50\nHose 12 in\",W712,113\n",
         "id,name\n8,\"Clamp\n9, Hose 12 in\"\n",
+        "id,name,price\nA8,\"Clamp M8,120\n9001,150 mm hose\",113\n",
     ] {
         assert_ambiguous(file, JOINED_ROWS, 1);
     }

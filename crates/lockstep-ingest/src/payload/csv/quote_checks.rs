@@ -127,7 +127,11 @@ fn is_within_word(text: &[u8], offset: usize) -> bool {
     let (before, after) = (&text[..offset], &text[offset + 1..]);
     let group_length = after.iter().take_while(|byte| byte.is_ascii_digit()).count();
     match text[offset] {
-        b',' => group_length == 3 && before.last().is_some_and(u8::is_ascii_digit),
+        b',' => {
+            let word =
+                before.rsplit(|byte| !byte.is_ascii_alphanumeric()).next().unwrap_or_default();
+            group_length == 3 && matches!(word.len(), 1..=3) && word.iter().all(u8::is_ascii_digit)
+        }
         b';' => {
             let mut bytes = before.iter().rev();
             bytes.find(|byte| !byte.is_ascii_alphanumeric() && **byte != b'#') == Some(&b'&')

@@ -93,8 +93,11 @@ impl ColumnNames {
         let has_new_names = || {
             let is_word = |cell: &[u8]| String::from_utf8_lossy(cell).contains(char::is_alphabetic);
             let names = parser.iterate_cell_bytes().filter(|cell| is_word(cell));
+            let unnamed_id = self.name_ids.get("");
+            let cells = parser.iterate_cell_bytes().zip(&self.column_ids);
+            let cells = cells.filter(|(cell, id)| Some(*id) != unnamed_id || !cell.is_empty());
             totals.count_columns_with_one_text() >= 2
-                && BTreeSet::from_iter(names).len() == self.column_ids.len()
+                && BTreeSet::from_iter(names).len() == cells.count()
                 && !self.is_repeated_by(parser)
         };
         let is_header = !id.is_empty()
