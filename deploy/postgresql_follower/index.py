@@ -224,34 +224,28 @@ class Index:
                 f"a version above {version}. Stop that client, and delete the index {self.uid}"
             )
 
-    def replace_documents(self, body: bytes, version: int, fingerprint: str) -> None:
-        """A price row changes its list only in an update without an amount, which then comes first."""
-        try:
-            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
-        except RefusedError as error:
-            if error.code != "invalid_price_row":
-                raise
-            # Ids and lists compare by their text.
-            rows = json.loads(body, parse_int=str, parse_float=str)
-            moves = [{name: row.get(name) for name in (self.key_column, "list")} for row in rows]
-            moves_body = json.dumps(moves).encode()
-            self.run_task("PUT", "documents", moves_body, version, fingerprint, skipCreation="true")
-            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
-
     def write_documents(
-        self, documents: list[tuple[str, bytes]], version: int, fingerprint: str
+        self,
+        documents: list[tuple[str, bytes]],
+        version: int,
+        fingerprint: str,
+        is_deleted: bool = False,
     ) -> list[str]:
         """Writes (id, JSON) pairs, and returns the ids of those that Lockstep refuses."""
         if not documents:
             return []
         body = b"[" + b",".join(document for _, document in documents) + b"]"
         try:
-            self.replace_documents(body, version, fingerprint)
+            self.run_write("documents", body, version, fingerprint, primaryKey=self.key_column)
             self.record_write(documents[0][0], version)
             return []
         except RefusedError as error:
             if error.code not in ROW_ERROR_CODES:
                 raise
+            if len(documents) == 1 and error.code == "invalid_price_row" and not is_deleted:
+                # A price row replaces no row of another list.
+                self.delete_documents([documents[0][0]], version, fingerprint)
+                return self.write_documents(documents, version, fingerprint, is_deleted=True)
             if len(documents) == 1:
                 log_message(f"skipped the row with the key {documents[0][0]!r}: {error}")
                 return [documents[0][0]]

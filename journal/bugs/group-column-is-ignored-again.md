@@ -14,3 +14,6 @@ when it is resolved, unless it is a `PUT` of a stored factor, which keeps its co
 
 **Tried.** The first fix exempted only a `PUT` with `skipCreation`, on the wrong guess that a check of stored rows would make the outcome depend on the preparation.
 A later tester saw it refuse a `PUT` of stored factors with a column of notes, which 0.4.0 accepted.
+
+The exemption of stored factors was then too wide, as an independent model tester of price lists showed: a `PUT` with the group column sets the conditions itself, and a shop paid 40 instead of 90.
+It now holds only if the file has no group column, or the stored row has a group that the file lacks (`an_update_that_sets_the_groups_ignores_no_condition`).

@@ -18,8 +18,16 @@
 
 A tester replaced another list's rows with a `POST` that was no full feed, because only `lockstep import` checked that. Now no write with a `price` or a `factor` changes the list of a
 stored row, unless it is a full feed that covers both lists (`PriceChecks`). The import's own check is deleted. A `PUT` of only `id` and `list` cannot be the row of another
-contract, so it moves the row. The PostgreSQL follower sends that when a batch is refused. Exempting `skipCreation` was rejected, because `import --update` sets it for whole contracts.
+contract, so it moves the row. Exempting `skipCreation` was rejected, because `import --update` sets it for whole contracts.
 
 **Tests.** `an_upload_replaces_no_row_of_another_list`, and "a price row moves to another list" in `postgresql-cases.test.js`.
 
 **Cost.** A client that moved a row with one `POST` needs two writes. Between them, the row has its old amount in the new list.
+
+## Two lists in one upload, and the follower's move
+
+An independent model tester of price lists found two gaps. Two lists with equal ids in one upload still lost the first, because each row was compared only with the stored one.
+`check_repeated_ids` now compares the rows of an id with each other (`two_lists_of_one_upload_share_no_id`). And the PostgreSQL follower moved rows with that `PUT`, so the new list briefly had the
+old list's price. It now deletes a refused price row and writes it again, and its test reads the index before each write.
+
+**Cost.** The follower finds such rows by bisection, so it needs about four tasks for each moved row, and the row is absent between two of them.

@@ -12,7 +12,8 @@ use crate::payload::RecordConverter;
 use crate::segment::prices::{PriceRow, PriceRule, create_row_error, read_scalar_text};
 use crate::versioning::{Decision, WriteResult};
 use crate::{
-    DecimalMark, IndexView, NumberSpelling, PriceListFormat, iterate_fields, parse_number_spelling,
+    DecimalMark, IndexView, NumberSpelling, PriceListFormat, is_path_within, iterate_fields,
+    parse_number_spelling,
 };
 
 /// Returns the format of `index`, if `rules` make the checks of this module.
@@ -93,6 +94,19 @@ fn locate_row_error(payload: &KeyedPayload, position: u32, cause: &str) -> ApiEr
 struct RivalRow {
     id: String,
     ignored_names: BTreeSet<String>,
+    /// The group attributes that the file has no column for.
+    absent_paths: Vec<String>,
+    has_group_column: bool,
+}
+
+impl RivalRow {
+    /// Whether an update leaves the conditions to the row `stored`, so that the file's do not count.
+    fn keeps_conditions(&self, stored: &str) -> bool {
+        let is_absent = |name: &str| self.absent_paths.iter().any(|it| is_path_within(it, name));
+        has_field(stored, &["factor"])
+            && (!self.has_group_column
+                || iterate_fields(stored).any(|it| it.value != "null" && is_absent(&it.name())))
+    }
 }
 
 /// Returns the rivals of the rows at `factor_positions` that have one, by id.
@@ -127,7 +141,12 @@ fn find_rival_rows(
         let columns = iterate_fields(json).zip(iterate_fields(other));
         let names = columns.filter(|(own, other)| own.value != other.value).map(|it| it.0.name());
         let names = names.filter(|name| !format.reads_field(name) && *name != payload.primary_key);
+        let has_column =
+            |path: &str| iterate_fields(json).any(|it| is_path_within(path, &it.name()));
+        let absent_paths = format.group_attributes.iter().filter(|path| !has_column(path));
         let rival = RivalRow {
+            absent_paths: absent_paths.cloned().collect(),
+            has_group_column: format.group_attributes.iter().any(|path| has_column(path)),
             id: payload.get_id(other).to_owned(),
             ignored_names: names.map(String::from).collect(),
         };
@@ -139,6 +158,28 @@ fn find_rival_rows(
 
 fn has_field(json: &str, names: &[&str]) -> bool {
     iterate_fields(json).any(|field| names.contains(&field.key) && field.value != "null")
+}
+
+/// Fails at the first row with an amount that has the id of an earlier row of another list.
+fn check_repeated_ids(payload: &KeyedPayload) -> Result<(), ApiError> {
+    let converter = &mut RecordConverter::default();
+    let find_conflict = |positions: &Vec<u32>| {
+        let mut previous_list: Option<String> = None;
+        positions.iter().find_map(|&position| {
+            let json = payload.read_document(position, converter);
+            let list = PriceListFormat::find_list_id(json)?;
+            let other = previous_list.replace(list.to_string()).filter(|other| *other != *list)?;
+            has_field(json, &PriceListFormat::AMOUNT_ATTRIBUTES).then_some((position, other))
+        })
+    };
+    let conflict = payload.repeated_positions.values().filter_map(find_conflict).min();
+    conflict.map_or(Ok(()), |(position, list)| {
+        let cause = format!(
+            "it would replace an earlier row of the list `{list}` (all lists share their ids, so \
+             prefix each id with its list)"
+        );
+        Err(locate_row_error(payload, position, &cause))
+    })
 }
 
 /// The lists whose rows an upload may write and replace.
@@ -167,6 +208,7 @@ impl PriceChecks {
         format: &PriceListFormat,
     ) -> Result<Self, ApiError> {
         let rivals = find_rival_rows(payload, &check_upload(payload, format)?, format);
+        check_repeated_ids(payload)?;
         let scope = match feed.map(|feed| feed.filter.as_deref()) {
             None => ListScope::Unchanged,
             Some(None) => ListScope::All,
@@ -185,10 +227,9 @@ impl PriceChecks {
         decision: Decision,
         (row_document, result): (&str, &WriteResult),
     ) -> Result<(), ApiError> {
-        // An update of a stored factor keeps the conditions that the row has.
-        if let Some(RivalRow { id: rival_id, ignored_names }) = self.rivals.get(id)
+        if let Some(rival @ RivalRow { id: rival_id, ignored_names, .. }) = self.rivals.get(id)
             && (self.method == WriteMethod::Replace
-                || !stored.is_some_and(|json| has_field(json, &["factor"])))
+                || !stored.is_some_and(|json| rival.keeps_conditions(json)))
         {
             let cause = format!(
                 "only {ignored_names:?} tell it from the row `{rival_id}`, which has another \

@@ -336,6 +336,30 @@ async fn an_update_of_stored_factors_may_have_notes() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_update_that_sets_the_groups_ignores_no_condition() -> Result<()> {
+    let shop = start_shop().await?;
+    let stored = "id,list,discountGroup,factor\n6,a,wipers,0.5\n7,a,engines,0.8\n";
+    assert_eq!(upload_csv(&shop, "", stored).await?, Value::Null);
+    let csv = "id,list,discountGroup,maker,factor\n6,a,wipers,bosch,0.4\n7,a,wipers,mann,0.9\n";
+    assert_eq!(update_with_csv(&shop, "", csv).await?["code"], "invalid_price_row");
+    assert_eq!(shop.list_values("prices", "factor").await?, json!([0.5, 0.8]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_lists_of_one_upload_share_no_id() -> Result<()> {
+    let (shop, csv) = (start_shop().await?, "id,list,factor\n1,north,0.5\n1,south,0.7\n");
+    for query in ["", "deleteMissing=true&maxDeletedFraction=1"] {
+        let error = upload_csv(&shop, query, csv).await?;
+        let message = error["message"].as_str().unwrap_or_default();
+        assert!(message.contains("an earlier row of the list `north`"), "{error}");
+    }
+    assert_eq!(upload_csv(&shop, "", &csv.replace("south", "north")).await?, Value::Null);
+    assert_eq!(shop.list_values("prices", "factor").await?, json!([0.7]));
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_upload_replaces_no_row_of_another_list() -> Result<()> {
     let (shop, csv) = (start_shop().await?, "id,list,factor\n1,south,0.7\n");
     assert_eq!(upload_csv(&shop, "", "id,list,factor\n1,north,0.5\n").await?, Value::Null);

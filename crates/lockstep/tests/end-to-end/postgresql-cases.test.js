@@ -310,10 +310,17 @@ test("a price row moves to another list", async (context) => {
     `CREATE TABLE parts (id int PRIMARY KEY, list text, "documentId" text, price int); ${MANUAL_SQL}
     INSERT INTO parts VALUES (1, 'north', 'P1', 10), (2, 'south', 'P2', 20)`,
   );
+  const seenRows = [];
+  fixture.onWrite = async () => {
+    seenRows.push(...(await readDocuments(cluster.url, "parts")));
+  };
   await fixture.runSql(
     "UPDATE parts SET list = 'west', price = 11; INSERT INTO parts VALUES (3, 'west', 'P3', 30)",
   );
   await fixture.checkEqualCopy("parts");
+  const isMixed = (row) => row.list === "west" && [10, 20].includes(row.price);
+  assert.ok(seenRows.length > 0);
+  assert.deepEqual(seenRows.filter(isMixed), []);
 });
 
 // The byte 0x81 has no UTF-8 form in either encoding.
