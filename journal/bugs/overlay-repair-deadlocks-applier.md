@@ -10,6 +10,7 @@ task until it was restarted, and reported no error.
 
 **Fix.** Only the holder of `update_lock` uses that pool, and debug builds assert the [lock order](../lock-order.md).
 
-**Test.** `the_repair_of_an_overlay_finishes_beside_batches_that_use_the_only_indexing_thread`.
+**Test.** `the_repair_of_an_overlay_finishes_beside_batches_that_use_the_only_indexing_thread`. It deadlocks with the old order. The case on real processes
+depends on timing, and also passed three times without the fix on an overloaded machine.
 
 **Cost.** Loading a state starts its own threads.

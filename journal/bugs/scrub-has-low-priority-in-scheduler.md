@@ -10,4 +10,4 @@ scheduler, which request threads take too, and it was charged for a core of whic
 **Fix.** The scrub starts at normal priority, and the core scheduler limits it, now also while it verifies string tables. Debug builds assert that
 no thread of low priority starts a pool or waits for a batch.
 
-**Test.** With that assertion, every process test that runs `cluster verify`.
+**Test.** With that assertion, every process test that runs `cluster verify`. They were not run with the old priority.

@@ -24,6 +24,8 @@ on each of 4 shared cores, three alternating runs:
 | One `munmap` | 101, 111, 113 | 3,123, 3,313, 2,047 |
 | **Steps of 4 MiB** | 101, 114, 108 | 0.4, 0.1, 0.3 |
 
+In one traced run of the fixed node, at a lower load of the machine, no `mmap` or `munmap` around the end of such a merge took 150 ms.
+
 **Test.** `no_page_is_left_to_munmap_and_the_file_keeps_its_content`.
 
 **Not shown.** The original stall, on 12 million documents and a shared disk, was not repeated. Freeing blocks on a disk that discards them

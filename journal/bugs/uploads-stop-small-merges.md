@@ -33,6 +33,10 @@ Merging tiny segments first was dropped. Its gain is within the noise, and under
 
 **Cost.** More preparations are rebased or repeated, and short merges can take up to one core beyond the share of background work.
 
-**What remains.** The node recovers slowly: 10-30 s after the burst, uploads still wait about 10 s, and 6% of them get 429, against 63-70% before. Merges and preparations
+**What remains.** The case that showed the bug allows 10% of failed searches, and **does not pass reliably**. The final build had 5-34 segments in seven runs, and
+5%, 11%, 11%, 13%, 14%, 15% and 53% failed. Other processes used the node's cores in at least four of them, and searches failed even before the burst in three. It has
+not run three times on idle cores.
+
+The node recovers slowly: 10-30 s after the burst, uploads still wait about 10 s, and 6% of them get 429, against 63-70% before. Merges and preparations
 share a quarter of the cores, and the merge policy rewrites up to 32 documents for each new one. A large merge still waits for a preparation of 8 MiB or more,
 and the segments that join it wait too.
