@@ -11,4 +11,7 @@ Shards of 0.4.0 cannot decode that probe, so a coordinator sends it only from cl
 
 **Tests.** `two_models_of_one_make_are_alternatives_without_the_make`, and `vehicle_model`.
 
-**Cost.** One cached test for each make of the index and each of the models, only for a query with two models and no make. It was not timed.
+**Cost.** Only a query with two models and no make pays. It first took one cached test for each make of the index and each of the models, and an independent model tester measured
+0.2-0.6 s at 5,000 makes. Makes are now tested 64 at a time, and one by one only in a chunk with a match. At 5,000 makes, a new pair of models took 18-25 ms of CPU time instead of 160-221,
+and a repeated one 2.4-4.0 instead of 11-12 (three alternating runs of ten queries, in-process, in the test profile). The time still grows with the number of makes.
+`two_models_find_their_shared_make_among_many` covers the chunks.

@@ -3,10 +3,12 @@
 //! Each answer covers the live documents and elements that the tenant may see, and the answers of
 //! partitions add up. So it depends on neither the segment layout, nor the shards, nor other tenants.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use croaring::Bitmap;
+use itertools::Itertools;
 use lockstep_index::analysis::{AttributeRole, Namespace, Phrase, TokenList};
 use lockstep_index::columns::{CountCache, Vocabulary};
 use lockstep_index::filter::{Filter, WorkScale, format_name, format_value};
@@ -21,6 +23,8 @@ use crate::request::Restrictions;
 
 /// The charge for testing whether an element has one value.
 const VALUE_TEST_UNITS: u64 = 2000;
+/// This many values are tested together, and one by one only if an element has any of them.
+const VALUE_CHUNK_LENGTH: usize = 64;
 
 /// A `filter` is a condition on the array at `path`, or on the array that holds `path`.
 #[derive(Clone, Hash, Serialize, Deserialize)]
@@ -123,20 +127,21 @@ impl Prober<'_> {
             Probe::ElementValues { array, name, condition } => {
                 let (path, segments) = (format!("{array}.{name}"), self.index.segments().iter());
                 let vocabularies = Vec::from_iter(segments.map(|it| Vocabulary::new(it, &path)));
-                for spelling in BTreeSet::from_iter(
-                    vocabularies.iter().flat_map(Vocabulary::iterate_all_spellings),
-                ) {
-                    self.work.charge_units(VALUE_TEST_UNITS)?;
-                    let create_filter = || {
-                        let (array, name, value) =
-                            (format_name(array), format_name(name), format_value(&spelling));
-                        Filter::parse(
-                            &format!("{array}.{{{condition} AND {name} = {value}}}"),
-                            ERROR_CODE,
-                        )
-                    };
-                    if self.has_match(array, (probe, &spelling), create_filter) {
-                        finding.spellings.insert((0, spelling.into_owned()));
+                let spellings = vocabularies.iter().flat_map(Vocabulary::iterate_all_spellings);
+                let spellings = Vec::from_iter(BTreeSet::from_iter(spellings));
+                let has_any_value = |values: &[Cow<'_, str>]| {
+                    self.has_match(array, (probe, values), || {
+                        let (array, name) = (format_name(array), format_name(name));
+                        let values = values.iter().map(|it| format_value(it)).join(", ");
+                        let text = format!("{array}.{{{condition} AND {name} IN [{values}]}}");
+                        Filter::parse(&text, ERROR_CODE)
+                    })
+                };
+                for chunk in spellings.chunks(VALUE_CHUNK_LENGTH) {
+                    self.work.charge_units(VALUE_TEST_UNITS * chunk.len() as u64)?;
+                    if has_any_value(chunk) {
+                        let found = chunk.chunks(1).filter(|it| has_any_value(it));
+                        finding.spellings.extend(found.map(|it| (0, it[0].to_string())));
                     }
                 }
             }

@@ -212,3 +212,18 @@ fn the_part_stays_while_a_longer_model_of_an_unsearched_array_is_typed() {
     let ids = engine.search_ids(json!({"q": "2015 ford transit c"}));
     assert!(ids.contains(&0), "the part disappeared");
 }
+
+#[test]
+fn two_models_find_their_shared_make_among_many() {
+    let fits = (0..200).flat_map(|index| {
+        ["Alpha", "Beta"].map(|model| {
+            create_fit(&format!("Make{index}"), format!("{model}{index}"), [2010, 2020])
+        })
+    });
+    let parts = (0..).zip(fits).map(|(id, fit)| json!({"id": id, "name": "Pump", "fits": [fit]}));
+    let engine = TestEngine::with_index(create_settings(), parts.collect());
+    for index in 0..200 {
+        let query = format!("2015 alpha{index} beta{index} pump");
+        assert_eq!(engine.search_ids(json!({"q": query})), [2 * index, 2 * index + 1], "{query}");
+    }
+}
