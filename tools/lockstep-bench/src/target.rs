@@ -78,10 +78,12 @@ impl std::fmt::Display for StatusError {
     }
 }
 
-/// Whether a repetition of the request would fail too, on any node.
+/// Whether a repetition of the request would fail too, on any node. The model follows the order of
+/// the tasks, so an overtaken write may be repeated.
 fn is_permanent_error(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|StatusError(status, _)| {
-        status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS
+        status.is_client_error()
+            && !matches!(*status, StatusCode::TOO_MANY_REQUESTS | StatusCode::CONFLICT)
     })
 }
 
@@ -426,7 +428,7 @@ mod tests {
 
     #[tokio::test]
     async fn waiting_for_a_task_retries_only_transient_errors() {
-        start_server(&[503, 429, 200]).wait_for_success(1).await.unwrap();
+        start_server(&[503, 429, 409, 200]).wait_for_success(1).await.unwrap();
         start_server(&[404, 200]).wait_for_success(1).await.unwrap_err();
     }
 }
