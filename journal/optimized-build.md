@@ -72,3 +72,6 @@ on parts, and would exclude older processors. Fat link-time optimization was not
 The committed profile was then recorded from 40f91a33. Its training also has NDJSON and CSV uploads, compressed responses, phrases, `distinct`,
 sorting with text and the other read routes, whose branches would otherwise count as cold. It has one node, so shards and replication are
 untrained. No build was timed on traffic that the training lacks. A recording takes 26 minutes of CPU time to compile, and 6 minutes to run.
+
+The profile was recorded again from 14fd3b24, after the feed pipeline and the part number rules had changed hot functions. Two of its four runs of updates lost a task to
+[the driver's bug](bugs/benchmark-ended-at-overtaken-write.md). The instrumented server loads a catalog no faster on eight cores than on four, probably because its threads share the counters.
