@@ -141,3 +141,51 @@ posting lists take about 25%, and gathering and filtering rows 9%.
 
 **Question.** The feed now overlaps its transfer with its preparation ([ids](upload-ids.md), [early preparation](early-preparation.md), [admission](preparation-admission.md)). On loopback that
 gains nothing, because the transfer takes no time. How much earlier is it visible between hosts, and does the load get faster? Five 8-core hosts and four for the clients are the least that answer it.
+
+**Method.** As above, with `--seed 70913 --audits 0`, 90 s of updates and `--bulk-interval 35`: two feeds of 299 MB with a price list of 203 MB between them, beside
+12,000 searches/s. Release 0.4.0 (94c150a4) ran twice and 9a28ad41 three times on the same hosts, each from empty directories. Idle, the hosts had a round trip of
+3.6-6.2 ms from the writer, 93-162 MB/s on one TCP stream, and 404-719 MB/s of disk writes. **Steal varied more between runs than the load's time between builds**,
+and one **slow host** lost 41-55% of its CPU time during the searches of every run.
+
+| Runs, in their order | 1: 0.4.0 | 2: 9a28ad41 | 3: 0.4.0 | 4: 9a28ad41 | 5: 9a28ad41 |
+| --- | --- | --- | --- | --- | --- |
+| Load of 12 GB, s | 148 | 213 | 213 | 169 | 162 |
+| Steal in the load, %: mean; worst host | 6; 18 | 16; 57 | 16; 54 | 12; 37 | 9; 33 |
+| Steal in the searches, %: mean | 20 | 19 | 16 | 16 | 12 |
+| Each feed visible on a majority, s after its first byte | 7.1, 7.5 | 6.8, 4.7 | **36.8**, 5.4 | 3.8, 4.6 | 3.5, 4.2 |
+| After its last byte | 5.3, 5.8 | 5.1, 3.0 | 3.3, 3.7 | 2.2, 2.1 | 1.8, 2.4 |
+| The last delayed small task, s after that byte | 5.4, 5.8 | **7.2**, 3.0 | 3.4, 3.8 | 2.2, 2.1 | 1.8, 2.4 |
+| The price list, s after its first byte; the last delayed small task, s after its last | 14.2; 7.6 | 5.1; 4.1 | 9.7; 6.6 | 7.9; 4.6 | 7.0; 4.7 |
+| 574 small tasks visible on a majority: p50, ms; p99 and slowest, s | 25; 4.6, 5.6 | 25; 2.2, 6.5 | 27; 2.5, 6.0 | 28; 1.5, 4.1 | 18; 0.8, 4.2 |
+| Of those, over 250 ms | 15 | 11 | 31 | 9 | 9 |
+| Search p50, ms, at three generators | 4.0-5.9 | 3.4-4.1 | 3.2-4.6 | 3.0-7.8 | 2.8-4.1 |
+| Search p99, ms | 33-50 | 24-31 | 17-23 | 24-46 | 21-27 |
+| Refused attempts of writes | 0 | 0 | **325** | 0 | 0 |
+| Peak heap, GiB | 2.7 | 2.9 | 2.7 | 2.7 | 2.7 |
+
+None of each run's 1.2 million searches was wrong or failed, and no write was refused for its order. In run 3 the slow host was still behind after the load. The first
+feed got 429 ten times, and a task of 1.2 MB got 429 169 times and 500 `write_outcome_unknown` 146 times. The next table omits that feed. Its times are ranges
+from samples every 0.25 s, which lag the client's by up to 0.5 s, and its shares are means.
+
+| Phase | Limit | Build | Half, s | 90% and last, s | Computing, sending, disk, steal, waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load | 70-91 s: 560-725 core-seconds. 32-34 GB written need 45-84 s, and one stream 74-129 s | 0.4.0 | 145-208 | 177-278 | 43, 6, 6, 11, 34 | 42% I/O wait in run 1. In run 3 the slow host began three snapshot copies |
+| | | 9a28ad41 | 158-208 | 191-306 | 45, 6, 2, 12, 35 | The slow host began two or three copies in every run |
+| 300 MB: stored | 1.6 s: the fastest upload | 0.4.0 | 2.9-4.6 | 7.3-11.3 | 32, 8, 0, 22, 38 | Steal of 44-64%, in this and all later rows |
+| | | 9a28ad41 | 2.2-3.2 | 5.7-13.0 | 39, 7, 0, 15, 38 | |
+| Prepared | 2 s: 8-13 core-seconds on 6.5 cores, while it arrives | 0.4.0 | 4.6-6.0 | 6.4-7.3 | In the row above | The slow host prepared only while applying, and is not counted |
+| | | 9a28ad41 | 3.0-6.2 | 6.0-12.8 | In the row above | |
+| Applied | 2 s | 0.4.0 | 5.9-7.8 | 11.1-16.5 | 40, 4, 0, 19, 36 | It lost its lease |
+| | | 9a28ad41 | 3.8-7.2 | 8.4-19.3 | 40, 5, 0, 10, 45 | The same. In run 2 it was still behind after the load, and applied the first feed after 62 s |
+| Merged | 10 s | 0.4.0 | 18-21 | 28-99 | 14, 3, 1, 11, 71 | Times over 35 s include the next tasks' merges |
+| | | 9a28ad41 | 15-23 | 26-98 | 18, 5, 1, 9, 67 | |
+
+**The feed is visible earlier: the median fell from 7.1 to 4.4 s, without the refused feed. The load is not measurably faster:** the two runs with equal steal both took 213 s.
+
+| Target | 9a28ad41 | What stands in the way |
+| --- | --- | --- |
+| 300 MB visible on a majority in 4 s | Met by two of six feeds: 3.5-6.8 s | The upload takes 1.6-2.6 s. A host of the majority prepares for 2.5-6.4 core-seconds before the last byte, and 2.9-9.8 after it. The acknowledgement follows the majority's preparation by another 0.4-0.6 s, in which the leader waits for the minority |
+| A price change that shares an id, 2 s after the last byte | Met by one of six: 1.8-7.2 s. 4.1-4.7 s behind the price list | It waits for the feed. The 7.2 s had a leader with 52% steal, which registered the feed before it had prepared it, and took 4.1 s to apply it. Four small tasks from before the registration were acknowledged only 2 s after the feed, and the leader then handed over |
+| One that shares none, 250 ms; 2 s with a fault | Not established | The event log has no ids. No task that overtook a bulk task took over 250 ms, against 22 in 0.4.0, also when the slow host received the price list. Two tasks sent after the feed of that slow leader took 0.9 and 1.1 s. No node was made to fail |
+| Load in 120 s | Not met: 162-213 s | The hosts are idle for 32-40% of the time, and the one with the least steal for 42-58%. With two tasks in flight, one spends 1.7-2.3 s in its upload and 3.2-4.2 s until its acknowledgement. In run 2 the leader handed over twice, because its index had stopped applying tasks |
+| 300 MB on one node | Not measured here | |
