@@ -34,7 +34,7 @@ const EDITS: [(&str, &str, &str); 9] = [
     ),
     ("lockstep-cluster/src/lease/holder.rs", "    LeaseRequest {\n", r#"$0 rack: "a".into(),"#),
     // An analyzer for which `+` is part of a word.
-    ("lockstep-types/src/versions.rs", r#""text section", 4, 4"#, r#""text section", 5, 5"#),
+    ("lockstep-types/src/versions.rs", r#""text section", 5, 5"#, r#""text section", 6, 6"#),
     (
         "lockstep-index/src/analysis/settings.rs",
         "to_vec(&settings.non_separator_tokens)",
