@@ -184,7 +184,7 @@ from samples every 0.25 s, which lag the client's by up to 0.5 s, and its shares
 
 | Target | 9a28ad41 | What stands in the way |
 | --- | --- | --- |
-| 300 MB visible on a majority in 4 s | Met by two of six feeds: 3.5-6.8 s | The upload takes 1.6-2.6 s. A host of the majority prepares for 2.5-6.4 core-seconds before the last byte, and 2.9-9.8 after it. The acknowledgement follows the majority's preparation by another 0.4-0.6 s, in which the leader waits for the minority |
+| 300 MB visible on a majority in 4 s | Met by two of six feeds: 3.5-6.8 s | The upload takes 1.6-2.6 s. A host of the majority prepares for 2.5-6.4 core-seconds before the last byte, and 2.9-9.8 after it. The acknowledgement follows the majority's preparation by another 0.4-0.6 s, probably the wait for the minority |
 | A price change that shares an id, 2 s after the last byte | Met by one of six: 1.8-7.2 s. 4.1-4.7 s behind the price list | It waits for the feed. The 7.2 s had a leader with 52% steal, which registered the feed before it had prepared it, and took 4.1 s to apply it. Four small tasks from before the registration were acknowledged only 2 s after the feed, and the leader then handed over |
 | One that shares none, 250 ms; 2 s with a fault | Not established | The event log has no ids. No task that overtook a bulk task took over 250 ms, against 22 in 0.4.0, also when the slow host received the price list. Two tasks sent after the feed of that slow leader took 0.9 and 1.1 s. No node was made to fail |
 | Load in 120 s | Not met: 162-213 s | The hosts are idle for 32-40% of the time, and the one with the least steal for 42-58%. With two tasks in flight, one spends 1.7-2.3 s in its upload and 3.2-4.2 s until its acknowledgement. In run 2 the leader handed over twice, because its index had stopped applying tasks |
