@@ -93,3 +93,20 @@ Shares of the mix after 40,000 requests. No function has 6%.
 
 Not built: bit-sliced copies of small facets, which by estimate count a set of over 400,000 documents three times as fast. Such sets are a
 third of the first counts, and a facet in count order still needs every row.
+
+## The release builds, in a hurried comparison
+
+0.4.0 and 9a28ad41 ran `main-job --schema listings --profile default --documents 6000000 --seed 64303 --pause-seconds 15` **at the same time**, each on 8 cores with its driver on 8 more, from a fresh
+copy in a tmpfs. They exchanged cores for the second run. Both runs were ended early.
+
+| Two runs | 0.4.0 | 9a28ad41 |
+| --- | --- | --- |
+| Peak without updates, per core | 800, 752 | **617, 704** |
+| Lowest step, per core. None passed | 232, 313 | 178, 293 |
+| Its failed requests | 249, 2,978 | 752, 821 |
+
+0.4.0 has passed 248-366 alone, so this setup disturbs both builds. But the new peak is lower in both runs, and that is not explained. The profiling builds above were compared before the
+[part number rules](part-numbers.md) changed. Repeat this alternately on an idle machine.
+
+With the same builds, 300 MB over loopback into 4 million parts on an idle 8-core node were visible after 2.3-2.7 s (0.4.0) and 2.5-3.1 s, and 2.0-2.4 and 1.6-2.2 s after the last byte. Those are three
+feeds each, one build after the other, beside tests on other cores.
