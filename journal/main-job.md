@@ -488,3 +488,45 @@ lockstep-bench main-job --nodes 1 --cores-per-node 8 --documents 24000000 --inde
 
 The ratio of the median rates is 0.995, and four steps resolve about 5%. The host disturbed the new build's first run, whose CPUs waited for 404 s. Above
 its capacity, the new build refused more searches in most comparable steps, such as 30,062 against 7,204 at 4,100 a core. That was not investigated.
+
+## After the feed pipeline
+
+94c150a4 and 9a28ad41 ran alternately on an otherwise idle 32-core virtual machine (AMD EPYC), each with its own driver, with `--nodes 1 --cores-per-node 8 --indexes 40
+--profile part-numbers --seed 82217 --steps 4 --audits 1`. The 60 million job (in a tmpfs) and the 24 million job (on disk) ran at the same time on separate halves of
+the cores, so they shared memory bandwidth. The data was reloaded for each run.
+
+| Three runs | 94c150a4 | 9a28ad41 | Ratio of the medians |
+| --- | --- | --- | --- |
+| 60M: searches/s per core at p99 20 ms | 2,933, 2,108, 3,062 | 2,258, 2,269, 2,177 | **0.77** |
+| 60M: peak without updates | 3,915, 4,066, 4,893 | 5,978, 3,316, 3,177 | 0.82 |
+| 60M: load, s | 197.1, 159.2, 181.3 | 181.8, 218.9, 177.1 | 1.00 |
+| 60M: 300 MB visible, s | 6.09, 7.27, 5.64 | 4.95, 6.26, 3.44 | 0.81 |
+| 60M: the same after the upload, s | 5.05, 5.90, 4.42 | 3.82, 4.42, 2.16 | 0.76 |
+| 60M: small tasks visible, p99, s | 2.20, 5.31, 3.44 | 1.42, 3.95, 0.19 | 0.41 |
+| 60M: wrong answers | 0, 0, 0 | 0, 0, 0 | |
+| 24M: searches/s per core at p99 20 ms | 2,770, 3,988, 3,479 | 2,825, 1,819, 3,636 | **0.81** |
+| 24M: peak without updates | 6,384, 6,373, 6,110 | 4,726, 3,995, 4,641 | 0.73 |
+| 24M: load, s | 82.3, 65.6, 74.4 | 74.4, 85.7, 72.2 | 1.00 |
+| 24M: 300 MB visible, s | 3.21, 6.23, 6.68 | 5.80, 6.49, 5.24 | 0.93 |
+| 24M: the same after the upload, s | 2.61, 4.85, 5.31 | 2.06, 4.88, 2.42 | 0.50 |
+| 24M: small tasks visible, p99, s | 1.79, 4.01, 4.11 | 1.00, 3.75, 1.89 | 0.47 |
+| 24M: wrong answers | 0, 0, 0 | 0, 0, **1** | |
+| Time that the virtual CPUs waited for the host, s | 51, 48, 15 | 48, 282, 13 | |
+
+| Run | Steps (rate per core: p99 in ms, or failed searches) |
+| --- | --- |
+| 60M, 94c150a4 | 2,936: 13.6; 3,523: 89,336 failed; 3,216: 52,026 failed; 3,073: 41,127 failed |
+| 60M, 9a28ad41 | 4,483: 50,364 failed; 3,736: 8,436 failed; 3,113: 41,725 failed; 2,594: 14,712 failed; 2,162: 5.9; 2,368: 6,196 failed; 2,263: 6.3 |
+| 60M, 94c150a4 | 3,050: 3,251 failed; 2,541: 7,452 failed; 2,118: 19.8 with 1,139 failed; 2,320: 4,055 failed |
+| 60M, 9a28ad41 | 2,487: 14,084 failed; 2,073: 5.2; 2,270: 7.1; 2,376: 4,466 failed |
+| 60M, 94c150a4 | 3,670: 11,513 failed; 3,058: 10.4; 3,350: 2,157 failed; 3,201: 5,280 failed |
+| 60M, 9a28ad41 | 2,383: 10,896 failed; 1,986: 5.2; 2,175: 6.7; 2,276: 1,863 failed |
+| 24M, 94c150a4 | 4,788: 5,244 failed; 3,990: 41,617 failed; 3,325: 7,834 failed; 2,771: 5.1 |
+| 24M, 9a28ad41 | 3,544: 6,963 failed; 2,954: 4,724 failed; 2,461: 5.3; 2,696: 5.2; 2,822: 9.0 |
+| 24M, 94c150a4 | 4,780: 12,013 failed; 3,983: 11.3; 4,364: 5,558 failed; 4,169: 28,080 failed |
+| 24M, 9a28ad41 | 2,997: 73,005 failed; 2,497: 21,733 failed; 2,081: 6,945 failed; 1,734: 15.2; 1,900: 18,548 failed; 1,815: 7.2 |
+| 24M, 94c150a4 | 4,582: 95,859 failed; 3,819: 41,185 failed; 3,182: 5.9; 3,486: 7.6 |
+| 24M, 9a28ad41 | 3,481: 17.9; 4,177: 48,311 failed; 3,813: 10,367 failed; 3,643: 13.6 |
+
+**One answer of 9a28ad41 was wrong**, to `{"q":"2U8 602 ","limit":20}` in index 0, in its third run at 24 million. The reported step had none, and the cause is unknown.
+**Its median search rate is lower at both sizes**, though the ranges overlap. At 24 million, each of its peaks is below each of 94c150a4. That was not investigated.
